@@ -4,7 +4,15 @@
 - **Symptom:** Items that share an object with the globals saw the iterator's later assignments.
 - **Cause:** Any change, or an import, made `map` bind such an item again.
 - **Fix:** If only names were bound again, the item is linked to the first copy of the globals.
-- **Remains:** If the iterator changes an object inside the globals, such an item is still bound again, which gives the direct call's value.
-  Refusing that was tried, and broke a program that is right today.
 - **Tests:** `task_differs_from_direct_call.py`, case `K79`; `map_with_a_changing_iterator` in `tests/programs/task_state.txt`.
 - **Cost:** None known.
+
+## The remaining form
+
+At the first item that shares an object with the globals, `map` takes a snapshot of each global. A later item is linked to the first copy
+if the globals that hold its objects are unchanged. If the iterator changes one of those, one object cannot have both the item's content and
+the first copy's. Such an item is still bound again, which gives the direct call's value. Refusing it broke a program that is right today.
+The same holds for an item with arrays, which may be views of a changed global.
+
+The tests are the case K79 of `partly_fixed_state_differs.py`, and `map_with_an_iterator_that_changes_an_object`. The cost is a second
+snapshot of the globals for such a `map`. Not measured.

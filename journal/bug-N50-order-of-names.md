@@ -8,7 +8,14 @@
   assigning their `__bases__`. A function that names `__subclasses__` gets copies that only functions with the same classes share. Classes in
   outputs and results keep their order too. A base class that a setup function created is still shared by all functions.
 - **Tests:** `class_attributes_are_reordered.py`; `order_of_names_and_subclasses` in `tests/programs/value_fidelity.txt`.
-- **Still open:** The base class of a module that a setup function imports keeps the subclasses of earlier runs. A script's subclass of a
-  class that a setup function defines is no subclass of the executor's class, as in 0.4.0. The cases N50 and N50_base_in_setup of
-  `partly_fixed_values_differ.py` are expected failures.
 - **Cost:** A function that names `__subclasses__` is pickled twice. Not measured.
+
+## The remaining forms
+
+- While a function that names `__subclasses__` runs, a class that a setup function has created lists only that function's copies.
+- A stored setup function has the token of each class that it assigns to a global, and an executor gives its own class that token. A script's
+  subclass, an argument and another task's output then have that class. An instance in an output used to load with a copy of its class.
+
+The tests are the cases N50 and N50_base_in_setup of `partly_fixed_values_differ.py`, and `classes_of_a_setup_function` in
+`tests/programs/task_state.txt`. `StoredSetup` has a new last field, and outputs with such instances have new bytes. As with a script's
+classes, another user's shared run does not provide them. The time was not measured.

@@ -85,7 +85,7 @@ def test_long_list_of_paths_in_each_argument_is_serialized_a_few_times(
     monkeypatch, other_thread_count
 ):
     # Earlier tests may have left threads. With one, a snapshot is verified by one more pickle.
-    monkeypatch.setattr(snapshots, "list_other_threads", lambda: [None] * other_thread_count)
+    monkeypatch.setattr(snapshots, "has_other_threads", lambda: other_thread_count > 0)
 
     class CountedPath(pathlib.PurePosixPath):
         def __reduce__(self):

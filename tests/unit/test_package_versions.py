@@ -11,9 +11,12 @@ import pytest
 
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.package_versions import (
+    find_changed_package,
+    find_replaced_library,
     parse_package_versions,
     pin_reused_versions,
     remove_digests,
+    satisfies_version,
     select_package_versions,
 )
 from caravel.serialization.context.distributions import (
@@ -151,3 +154,15 @@ def test_digest_of_a_new_process_covers_an_edited_module(tmp_path, monkeypatch):
         os.utime(path, (0, time.time() + 1))
         output = subprocess.check_output([sys.executable, "-c", script], text=True)
         assert (output == version) == is_original
+
+
+def test_replaced_native_library_prevents_reuse_and_excludes_no_worker():
+    original, replaced = "a==1.0#b0123", "a==1.0#b0123z89ab"
+    assert find_replaced_library(original, replaced) == "a 1.0 (with a replaced native library)"
+    assert find_replaced_library(replaced, replaced) is None
+    assert find_replaced_library("a==1.0#b4567", replaced) is None  # Another platform's build.
+    assert find_changed_package(original, replaced) == "a 1.0 (reinstalled)"
+    assert select_package_versions(replaced, [original], is_complete=True) == original
+    assert satisfies_version("1.0#b0123z89ab", "1.0#b0123")
+    assert satisfies_version("1.0#b0123x45z89ab", "1.0#b0123")
+    assert not satisfies_version("1.0#b0123y45z89ab", "1.0#b0123")

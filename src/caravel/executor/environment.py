@@ -14,7 +14,7 @@ from typing import Any
 
 from caravel.executor.package_files import iterate_distributions, map_package_directories
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.classes import add_copied_classes, load_classes
+from caravel.serialization.classes import add_copied_classes, add_setup_class, load_classes
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.generators import generator_tracker
 from caravel.serialization.modules.locations import SCRIPT_NAMES, shipped_module_names
@@ -101,6 +101,8 @@ class Environment:
         finally:
             initializing_module_names.discard(setup.name[0])
         setups.record_values(dict(setup.assigned_names))
+        for key, token, layout in setup.classes:
+            add_setup_class(token, setups.values[key], layout)
 
     def hide_modules(self, unimported_names: list[str]) -> None:
         """The next function has no values for these modules, though a later one may have."""

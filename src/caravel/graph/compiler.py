@@ -39,6 +39,7 @@ from caravel.serialization.classes import register_class
 from caravel.serialization.context.capture import get_extended_context, override_variables
 from caravel.serialization.context.configuration_calls import check_configuration_calls
 from caravel.serialization.context.record import ClientContext
+from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import serialize_environment
 from caravel.serialization.pickler import is_class_pickled_by_value
 from caravel.serialization.result_classes import serialize_classes
@@ -117,6 +118,8 @@ def compile_outputs(
         return blobs.add_blob(serialize_environment(spec))
 
     roots = itertools.chain(references.roots, *(item.collector.roots for item in functions.data))
+    has_setup_values = any(item.collector.setup_keys for item in functions.data)
+    roots = itertools.chain(roots, setups.list_classes() if has_setup_values else ())
     classes = [root for root in dict.fromkeys(roots) if isinstance(root, type)]
     definitions = _serialize_result_classes(
         tuple(classes), tuple(item.blob_id for item in functions.data)

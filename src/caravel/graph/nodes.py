@@ -13,6 +13,7 @@ from collections.abc import Callable, Collection, Hashable, Iterable
 from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, Unpack, overload
 
 from caravel.graph.autoreload import register_autoreload_rule
+from caravel.graph.concurrent_binds import bind_beside_task
 from caravel.graph.node_text import NODE_TEXT_SUFFIX as NODE_TEXT_SUFFIX
 from caravel.graph.node_text import NodeText
 from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOptions
@@ -30,12 +31,13 @@ from caravel.serialization.arguments.snapshots import (
     snapshot_argument,
 )
 from caravel.serialization.context.capture import capture_context, get_extended_context
+from caravel.serialization.context.library_options import local_callbacks
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.modules.locations import SCRIPT_NAMES
 from caravel.serialization.pickler import Dependency
 from caravel.serialization.reducers import get_global_name, is_installed
 from caravel.serialization.task_state.capture import FunctionCapture, RootSet, capture_function
-from caravel.serialization.task_state.live_state import exclude_isolated_state, excluded_threads
+from caravel.serialization.task_state.live_state import excluded_threads
 from caravel.serialization.task_state.snapshot import UntrackedState
 from caravel.serialization.task_state.state_reducers import Call
 
@@ -248,8 +250,7 @@ class Task(Generic[P, R_co]):
     def create_binding(self, root_sets: tuple[RootSet, ...]) -> Binding:
         """Capture the context, and the state that the function and `root_sets` can reach."""
         if excluded_threads:
-            with exclude_isolated_state():
-                return self._capture_binding(root_sets)
+            return bind_beside_task(functools.partial(self._capture_binding, root_sets))
         return self._capture_binding(root_sets)
 
     def _capture_binding(self, root_sets: tuple[RootSet, ...]) -> Binding:
@@ -259,7 +260,10 @@ class Task(Generic[P, R_co]):
         else:
             # Only its decorator is importable from an installed package.
             capture = capture_function(self if is_installed(self) else self.function, root_sets)
+        callbacks = local_callbacks["functions"]
         context = (running_task.capture_context or capture_context)()
+        if local_callbacks["functions"] is not callbacks:  # The capture must include them.
+            return self._capture_binding(root_sets)
         if binding is None or binding.capture is not capture or binding.context is not context:
             binding = self._cache.binding = Binding(self, capture, context)
         return binding

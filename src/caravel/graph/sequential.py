@@ -122,12 +122,13 @@ class _SequentialGraph(OrderedGraph):
         node = self.nodes[task_index]
         literals = [self._literals[index] for index in self.literal_indices[task_index]]
         capture = self._functions.bindings[task_index].capture
-        with isolate_state():
+        with isolate_state() as publish_state:
             with suspend_inference_mode():
                 function = create_function(self._functions.data[capture], capture).prepare_call()
                 if excluded_threads and not self._references.has_code:
                     get_active_state().stored_names = _collect_stored_names(capture)
-                inputs = self._load_inputs(task_index)  # They may refer to the function's state.
+                publish_state()
+            inputs = self._load_inputs(task_index)  # They may refer to the function's state.
             value = _call_task(node, function, self.arguments[task_index], inputs, literals)
             with contextlib.suppress(GraphError):  # A node refuses to be pickled.
                 subject = f"the output of {node!r}"

@@ -4,12 +4,13 @@ import inspect
 import sys
 import types
 from collections.abc import Callable, Iterable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from caravel.graph.signatures import check_signature
 from caravel.graph.traversal import build_serialization_error
 from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.running_task import running_task
+from caravel.serialization.classes import describe_class_layout, register_class
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.import_graph import list_import_closure
@@ -24,6 +25,7 @@ from caravel.serialization.modules.locations import (
 from caravel.serialization.modules.setup_registry import get_members, setups
 from caravel.serialization.modules.sources import get_source
 from caravel.serialization.modules.stored_environment import GlobalName, StoredSetup
+from caravel.serialization.pickler import is_class_pickled_by_value
 from caravel.serialization.resource_types.table import is_stateful_type
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.collector import StateCollector
@@ -123,7 +125,17 @@ def _call_and_record(
         [item.data for item in capture.literals],
         sorted({*module_names}),
         sorted(assigned_names.items()),
+        _describe_classes(sorted(assigned_names)),
     )
+
+
+def _describe_classes(keys: list[GlobalName]) -> list[tuple[GlobalName, str, str]]:
+    values: dict[GlobalName, Any] = {key: setups.values[key] for key in keys}
+    return [
+        (key, register_class(value), describe_class_layout(value))
+        for key, value in values.items()
+        if issubclass(type(value), type) and is_class_pickled_by_value(value)
+    ]
 
 
 def _record_values(assigned_names: dict[GlobalName, bool]) -> list[GlobalName]:

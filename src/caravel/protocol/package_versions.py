@@ -3,7 +3,8 @@
 Their text form is "numpy==2.4.6#b01f3a9c2 pandas==3.1.*". A digest of the installed files follows
 "#"; it starts with "p" if it is portable, meaning equal on all platforms. A version such as "3.1.*"
 is not pinned: no connected worker had the package at submission. The first commit of a worker that
-has it then pins it. A digest of edited files follows the first one, after "x" or "y".
+has it then pins it. A digest of edited files follows the first one, after "x" or "y". One of
+replaced native libraries is last, after "z". Only `reuse` compares it: an image may strip them.
 """
 
 import functools
@@ -16,7 +17,8 @@ from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 
 _WILDCARD_SUFFIX = ".*"
 _DIGEST = re.compile(r"#\w+")
-_EDIT_DIGEST = re.compile(r"#[pb][0-9a-f]+([xy][0-9a-f]+)$")
+_EDIT_DIGEST = re.compile(r"#[pb][0-9a-f]+([xy][0-9a-f]+)")
+_LIBRARY_DIGEST = re.compile(r"(#b[0-9a-fxy]+)z[0-9a-f]+$")
 
 
 def format_package_versions(versions: Mapping[str, str]) -> str:
@@ -37,6 +39,14 @@ def append_edit_digest(version: str, digest: bytes, has_data_edits: bool) -> str
     return f"{version}{'y' if has_data_edits else 'x'}{digest[:6].hex()}"
 
 
+def append_library_digest(version: str, digest: bytes) -> str:
+    return f"{version}z{digest[:6].hex()}"
+
+
+def _remove_library_digest(version: str) -> str:
+    return _LIBRARY_DIGEST.sub(r"\1", version)
+
+
 def _get_edit_digest(version: str) -> str:
     return match[1] if (match := _EDIT_DIGEST.search(version)) else ""
 
@@ -55,6 +65,7 @@ def satisfies_version(version: str | None, required_version: str) -> bool:
         return version is None or _convert_to_wildcard(version) == required_version
     if version is None:
         return False
+    version, required_version = map(_remove_library_digest, (version, required_version))
     # Runs before 0.4.0 have no digests. In 0.4.0, the first digest alone covers edits of sources.
     edit_digest = _get_edit_digest(version)
     short_version = version.removesuffix(edit_digest) if edit_digest.startswith("x") else version
@@ -116,6 +127,16 @@ def find_changed_package(old_text: str, new_text: str) -> str | None:
             old_release, new_release = remove_digests(old_version), remove_digests(new_version)
             change = "reinstalled" if old_release == new_release else f"was {old_release}"
             return f"{name} {new_release} ({change})"
+    return None
+
+
+def find_replaced_library(old_text: str, client_text: str) -> str | None:
+    """Return a package of `old_text` whose native library the client has replaced in that build."""
+    old_versions = parse_package_versions(old_text)
+    for name, version in parse_package_versions(client_text).items():
+        build, old_version = _remove_library_digest(version), old_versions.get(name, version)
+        if version not in (build, old_version) and _remove_library_digest(old_version) == build:
+            return f"{name} {remove_digests(version)} (with a replaced native library)"
     return None
 
 

@@ -150,6 +150,14 @@ def add_copied_classes(classes: dict[str, type]) -> None:
         _copied_classes.add(cls)
 
 
+def add_setup_class(token: str, cls: object, layout: str) -> None:
+    """Make `cls`, which a setup function has defined, stand for the client's class of `token`."""
+    if not isinstance(cls, type) or cls in _tokens_by_class or token in _classes_by_token:
+        return  # A replay runs in a process that has classes of its own.
+    if describe_class_layout(cls) == layout:
+        active_classes[token], _tokens_by_class[cls], class_structures[cls] = cls, token, ""
+
+
 def copy_class(
     token: str,
     constructor: Callable[..., type],

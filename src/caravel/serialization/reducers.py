@@ -7,6 +7,7 @@ import operator
 import pkgutil
 import sys
 import types
+import weakref
 from collections.abc import Callable
 from typing import Any
 
@@ -36,6 +37,8 @@ _DISPATCH_NAMES = "register", "dispatch", "registry", "_clear_cache"
 # Creates each `functools.cache` function that is loaded, from its function and parameters.
 cached_function_hook = contextvars.ContextVar[Callable[[Any, Any], Any]]("cached_function_hook")
 _MAX_WRAPPER_DEPTH = 8
+# Wrappers that the user's code has assigned in place of the installed functions under them.
+assigned_wrappers = weakref.WeakSet[Any]()
 
 
 def _reduce_process_singleton(value: object) -> Any:
@@ -174,6 +177,10 @@ def _is_user_wrapper(definition: Any, module_name: str) -> bool:
     """`functools.wraps` gives the user's patch the name of the installed function under it."""
     if issubclass(type(definition), type) or get_module_kind(module_name) in USER_KINDS:
         return False
+    if type(definition) in (types.FunctionType, CACHED_FUNCTION_TYPE) and (
+        definition in assigned_wrappers
+    ):
+        return True
     for _ in range(_MAX_WRAPPER_DEPTH):
         cls = type(definition)
         is_function = cls is types.FunctionType

@@ -1,15 +1,18 @@
 # case: K21 known-issue: K21
-# case: K24 known-issue: K24
+# case: K24
 # case: K35
 # case: N59 known-issue: N59
-# case: N60 known-issue: N60
+# case: N60
 # case: N69
-# case: N193 known-issue: N193
+# case: N193
+# case: N193_local_variable known-issue: N193
 # case: N194
-# case: N209 known-issue: N209
-# case: N216 known-issue: N216
+# case: N209
+# case: N209_other_forms
+# case: N216
+# case: N216_other_module known-issue: N216
 # case: N222 known-issue: N222
-# case: N223 known-issue: N223
+# case: N223
 # case: N273
 # marks: slow
 """The remaining forms of partly fixed bugs, in which a task's context differs from the client's.
@@ -28,8 +31,13 @@ from _support import IS_CONTROL, run_programs
 
 PACKAGE_FILES = {
     "calibration/__init__.py": """\
-import pathlib
-GAINS = {"red": 1, "green": 2}
+import functools, pathlib
+GAINS, DRIVERS, SIZES = {"red": 1, "green": 2}, {"tif": []}, {}
+@functools.cache
+def fill_sizes():
+    SIZES["tile"] = 256
+def describe_tables():
+    return fill_sizes(), GAINS, DRIVERS, SIZES
 class Settings:
     def __init__(self):
         self.gain = 1
@@ -43,6 +51,10 @@ def use_gain(gain):
     SETTINGS.gain = gain
 def set_gain(scene, gain):
     scene["gain"] = gain
+def set_default_gain(gain):
+    set_gain(vars(SETTINGS), gain)
+def set_name(scene, path):
+    scene["name"] = pathlib.Path(path).stem
 def read_file(name):
     return pathlib.Path(__file__).with_name(name).read_text()
 """,
@@ -125,6 +137,15 @@ PROGRAMS = {
         exec({repr("string.punctuation = '!'") if IS_CONTROL else "source"})
         compare_call("N193 computed source", client, lambda: string.punctuation)
     """,
+    "N193_local_variable": """
+        import string
+        def apply_patch(name):
+            source = "string.%s = '!'" % name.lower()
+            exec(source)
+        if not IS_CONTROL:
+            apply_patch("PUNCTUATION")
+        compare_call("N193 source in a local variable", client, lambda: string.punctuation)
+    """,
     "N194": """
         import os
         plugin_directory = os.path.abspath("plugins")
@@ -144,6 +165,26 @@ PROGRAMS = {
             remove_item(calibration.GAINS, "red")
         compare_call("N209 removal in a function", client, lambda: sorted(calibration.GAINS))
     """,
+    "N209_other_forms": """
+        import calibration
+        from calibration import DRIVERS as drivers
+        class Editor:
+            def remove_item(self, key, table):
+                table.pop(key)
+        def remove_red(items):
+            Editor().remove_item("red", table=items)
+        def add_driver(name, table):
+            table[name] = [name]
+        def count_items(table, counts):
+            counts.append(len(table))
+            counts.clear()
+        remove_red(calibration.GAINS)
+        add_driver("kml", drivers)
+        count_items(calibration.SIZES, [])  # The package fills it once in each process.
+        nodes = caravel.task(lambda _: calibration.describe_tables()).map(range(3))
+        got = get_outcome(lambda: client.submit(nodes).result(TIMEOUT_S))
+        report_case("N209 nested functions", [calibration.describe_tables()] * 3, got, False)
+    """,
     "N216": f"""
         import calibration
         scene = dict(gain=1)
@@ -151,6 +192,16 @@ PROGRAMS = {
         def add_gains(scene):
             return scene["gain"] + calibration.get_total_gain()
         compare_call("N216 set_gain", client, add_gains, scene, allows_refusal=False)
+        calibration.set_default_gain(5)
+        compare_call("N216 set_default_gain", client, lambda: calibration.get_total_gain())
+    """,
+    "N216_other_module": f"""
+        import calibration
+        scene = dict(name="")
+        {"scene.update(name='a')" if IS_CONTROL else "calibration.set_name(scene, 'a.tif')"}
+        def describe_scene(scene):
+            return scene["name"], calibration.get_total_gain()
+        compare_call("N216 set_name", client, describe_scene, scene, allows_refusal=False)
     """,
     "N222": """
         import subprocess

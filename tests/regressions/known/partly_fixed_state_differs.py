@@ -1,9 +1,9 @@
-# case: K23 known-issue: K23
-# case: K28 known-issue: K28
+# case: K23
+# case: K28
 # case: K31
-# case: K79 known-issue: K79
+# case: K79
 # case: N54
-# case: N56 known-issue: N56
+# case: N56
 # case: N70
 # case: N70_later_task
 # case: N90

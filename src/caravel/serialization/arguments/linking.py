@@ -81,7 +81,7 @@ def _link_to_capture(
                         holders[id(value)] = value, argument, groups
         elif type(argument) is list:
             copies[id(values[index])] = values[index], argument, [{id(values[index]): argument}]
-    if holders and not (is_current or _has_same_objects(capture)):
+    if holders and not (is_current or _has_same_objects(capture, holders)):
         raise StaleCaptureError
     has_state |= has_buffers or bool(capture.buffers)
     if has_buffers and len(copies) > 1:
@@ -251,10 +251,20 @@ def _dereference(references: Sequence[weakref.ref[Any]]) -> list[Any]:
     return [item for item in map(operator.call, references) if item is not None]
 
 
-def _has_same_objects(capture: FunctionCapture) -> bool:
-    """Return whether at most names were bound again, which leaves the captured paths valid."""
+def _has_same_objects(capture: FunctionCapture, holders: _Copies) -> bool:
+    """Return whether the objects that `holders` share with the state are as they were captured."""
     monitor = capture.monitor
-    return _is_unchanged(capture) or bool(monitor and monitor.snapshot.build_successor())
+    if _is_unchanged(capture) or (monitor and monitor.snapshot.build_successor()):
+        capture.record_globals()  # The iterator may change other objects before a later item.
+        return True
+    if any(item[1].arrays for item in holders.values()):
+        return False  # An array may be a view of a global that has changed.
+    held_ids = set[int]().union(*(group for _, _, groups in holders.values() for group in groups))
+    shared_ids = set[int]().union(*map(held_ids.intersection, capture.global_paths.id_sets))
+    for snapshot in capture.global_snapshots:
+        if not shared_ids.isdisjoint(snapshot.mutable_ids) and snapshot.is_current():
+            shared_ids = shared_ids - snapshot.mutable_ids
+    return not shared_ids
 
 
 def _is_unchanged(capture: FunctionCapture) -> bool:

@@ -22,7 +22,7 @@ from caravel.serialization.pickler import Dependency
 from caravel.serialization.task_state.capture import FunctionCapture, RootSet, intern_roots
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.global_paths import ObjectPath
-from caravel.serialization.task_state.other_threads import list_other_threads
+from caravel.serialization.task_state.other_threads import has_other_threads
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot
 from caravel.serialization.values import compute_segments_digest, serialize_value
@@ -191,7 +191,7 @@ def _take_snapshot(value: object) -> ArgumentSnapshot:
         lookups = snapshot.references.lookups if snapshot.references else ()
         snapshot.monitor, snapshot.value = ChangeMonitor(StateSnapshot([value], lookups)), value
         # Another thread may have changed the value between its pickle and that record.
-        if list_other_threads():
+        if has_other_threads():
             copy = _serialize_argument(value, _idle_picklers)
             if _describe_content(copy) != _describe_content(snapshot):
                 snapshot.monitor = None

@@ -81,6 +81,7 @@ class _ContextTracker:
             default_option_names=tuple(options.list_default_libraries()),
             library_options=tuple(options.serialize_options(selection.private_names)),
         )
+        options.publish_local_callbacks()
         if context == (previous_context := self._context):
             context = previous_context
         elif capture is not None and capture.variables == variables:

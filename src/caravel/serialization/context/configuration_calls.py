@@ -4,6 +4,7 @@ Native state cannot be observed, so this reads the source. See journal/client-co
 """
 
 import ast
+import builtins
 import contextlib
 import functools
 import re
@@ -11,15 +12,17 @@ import sys
 import types
 import warnings
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.context.distributions import list_required_packages
 from caravel.serialization.context.imported_modules import IMPORT_STATEMENT
 from caravel.serialization.context.listed_calls import is_listed_call
 from caravel.serialization.context.user_code import is_user_file, iterate_frames
 from caravel.serialization.context.user_sources import UserSource, iterate_user_sources
+from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.locations import (
     SCRIPT_NAMES,
     ModuleKind,
@@ -35,6 +38,10 @@ _BINDING_NAMES = frozenset({"bind", "map", "submit", "submit_graph", "compute", 
 _WRAPPER_NAMES = frozenset({"delayed", "setup", "task"})  # Workers run the functions of these.
 _CONSTRUCTOR_NAMES = frozenset({"__init__", "__new__", "__post_init__"})
 
+_BUILTIN_IDS = frozenset(
+    id(value) for name, value in vars(builtins).items() if callable(value) and name[0] != "_"
+)
+
 _Function = ast.FunctionDef | ast.AsyncFunctionDef
 
 
@@ -42,6 +49,7 @@ class _Call(NamedTuple):
     name: str  # With the imports resolved, as in "jax.config.update".
     line_number: int
     is_configuration: bool
+    has_own_arguments: bool  # Whether it has arguments, and none mentions an imported name.
 
 
 class _Scope(NamedTuple):
@@ -69,7 +77,8 @@ def check_configuration_calls(
         and _may_change_package(name)
     }
     for source, call in _iterate_client_calls(sources, list_task_names()) if names else ():
-        if call.is_configuration and call.name in names and not _is_moved(call, source, sources):
+        is_suspect = call.is_configuration and call.name in names
+        if is_suspect and not (_changes_only_arguments(call) or _is_moved(call, source, sources)):
             raise SerializationError(
                 f"{source.file_name}, line {call.line_number}: {call.name}(...) may change state "
                 f"of the package {call.name.partition('.')[0]!r} that cannot be sent to workers, "
@@ -90,6 +99,34 @@ def _may_change_package(dotted_name: str) -> bool:
         if value is None:
             return "__getattr__" in namespace and _has_attribute(namespace["__getattr__"], name)
     return True
+
+
+def _changes_only_arguments(call: _Call) -> bool:
+    """An argument that an import has provided may be the package's state."""
+    module_name, _, name = call.name.rpartition(".")
+    function = get_namespace(sys.modules.get(module_name)).get(name)
+    return call.has_own_arguments and _is_self_contained(function, set())
+
+
+def _is_self_contained(function: Any, visited_ids: set[int]) -> bool:
+    """Return whether `function` can reach no mutable object but through its arguments."""
+    if type(function) is not types.FunctionType or function.__closure__:
+        return False
+    visited_ids.add(id(function))
+    code_paths = scan_function(function, "")
+    if code_paths.stored_globals or code_paths.imported_names:
+        return False
+    namespace = vars(builtins) | function.__globals__
+    names = [path.names[0] if path.names else "" for path in code_paths.paths]
+    values = [namespace.get(name, namespace) for name in names]
+    values += *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
+    return all(
+        type(value) in SCALAR_TYPES
+        or id(value) in _BUILTIN_IDS
+        or id(value) in visited_ids
+        or _is_self_contained(value, visited_ids)
+        for value in values
+    )
 
 
 def _has_attribute(get_attribute: Callable[[str], object], name: str) -> bool:
@@ -279,7 +316,10 @@ class _CallVisitor(ast.NodeVisitor):
             self._add_call(item.func if isinstance(item, ast.Call) else item, has_effect=False)
 
     def visit_Call(self, node: ast.Call) -> None:
-        self._add_call(node.func, node in self._effect_nodes)
+        arguments = [*node.args, *node.keywords]
+        names = {getattr(x, "id", "") for argument in arguments for x in ast.walk(argument)}
+        has_own_arguments = bool(arguments) and names.isdisjoint(self._aliases)
+        self._add_call(node.func, node in self._effect_nodes, has_own_arguments)
         if isinstance(node.func, ast.Name) and node.func.id == "map":
             self._add_references(node.args[:1])
         self.generic_visit(node)
@@ -299,12 +339,14 @@ class _CallVisitor(ast.NodeVisitor):
                 if callable(get_namespace(sys.modules.get(module_name)).get(attribute_name)):
                     self._add_call(node, has_effect=False)
 
-    def _add_call(self, function: ast.expr, has_effect: bool) -> None:
+    def _add_call(
+        self, function: ast.expr, has_effect: bool, has_own_arguments: bool = False
+    ) -> None:
         name = self._resolve_name(function)
         pattern = _CONFIGURATION_NAME if has_effect else _COMMAND_NAME
         is_configuration = bool(name and pattern.search(name, name.find(".")))
         name = name or _get_last_name(function)
-        self._calls.append(_Call(name, function.lineno, is_configuration))
+        self._calls.append(_Call(name, function.lineno, is_configuration, has_own_arguments))
 
     def _resolve_name(self, node: ast.expr) -> str | None:
         """Return None unless `node` is an imported name or an attribute of one."""

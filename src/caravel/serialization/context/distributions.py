@@ -18,6 +18,7 @@ from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.protocol.package_versions import (
     append_digest,
     append_edit_digest,
+    append_library_digest,
     format_package_versions,
 )
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
@@ -93,17 +94,19 @@ def _describe_build(distribution: _Distribution, installed_at_ns: int, *cache_ke
     edits = {
         name: file_hash
         for name, recorded_hash in (_HASHED_ENTRY.findall(listing) if is_from_wheel else ())
-        if not _NATIVE_FILE.search(name)  # An image's build may strip it.
-        and (file_hash := _hash_edited_file(f"{directory}/{name}", recorded_hash, installed_at_ns))
+        if (file_hash := _hash_edited_file(f"{directory}/{name}", recorded_hash, installed_at_ns))
     }
+    library_hashes = [edits.pop(name) for name in list(edits) if _NATIVE_FILE.search(name)]
     source_hashes = [file_hash for name, file_hash in edits.items() if name.endswith(".py")]
     hasher.update(b"".join(source_hashes))
     is_portable = is_from_wheel and not _NATIVE_FILE.search(listing)
     version = append_digest(distribution.version, hasher.digest(), is_portable)
-    if not edits:
-        return version
-    digest = hashlib.sha256(repr(edits).encode()).digest()
-    return append_edit_digest(version, digest, has_data_edits=len(edits) > len(source_hashes))
+    if edits:
+        digest = hashlib.sha256(repr(edits).encode()).digest()
+        version = append_edit_digest(version, digest, len(edits) > len(source_hashes))
+    if library_hashes:
+        version = append_library_digest(version, hashlib.sha256(b"".join(library_hashes)).digest())
+    return version
 
 
 def _hash_edited_file(path: str, recorded_hash: str, installed_at_ns: int) -> bytes:
@@ -112,9 +115,10 @@ def _hash_edited_file(path: str, recorded_hash: str, installed_at_ns: int) -> by
         if os.stat(path).st_mtime_ns <= installed_at_ns:
             return b""
         with open(path, "rb") as file:
-            file_hash = base64.urlsafe_b64encode(hashlib.sha256(file.read()).digest()).rstrip(b"=")
+            digest = hashlib.file_digest(file, "sha256").digest()
     except OSError:
         return b""
+    file_hash = base64.urlsafe_b64encode(digest).rstrip(b"=")
     return b"" if file_hash == recorded_hash.encode() else file_hash
 
 

@@ -59,12 +59,27 @@ def list_run_files() -> list[str]:
     return list(getattr(get_shell and get_shell(), "_main_mod_cache", ()))
 
 
+def list_executed_names(tree: ast.Module) -> list[str]:
+    """Return the variables from which `tree` computes the code for `exec` or `runpy`."""
+    return [
+        item.id
+        for node in ast.walk(tree)
+        if isinstance(node, ast.Call) and _get_function_name(node) in _EXECUTING_NAMES and node.args
+        for item in ast.walk(node.args[0])
+        if isinstance(item, ast.Name)
+    ]
+
+
+def _get_function_name(call: ast.Call) -> str | None:
+    return getattr(call.func, "attr", None) or getattr(call.func, "id", None)
+
+
 def iterate_embedded_code(tree: ast.Module) -> Iterator[tuple[str, str]]:
     """Yield `(path, "")` or `("", text)` for what `tree` passes to `exec`, `runpy` or a magic."""
     for node in ast.walk(tree):
         if not isinstance(node, ast.Call):
             continue
-        name = getattr(node.func, "attr", None) or getattr(node.func, "id", None)
+        name = _get_function_name(node)
         if name in _EXECUTING_NAMES and node.args:
             for item in ast.walk(node.args[0]):
                 if isinstance(item, ast.Constant) and type(text := item.value) is str:

@@ -4,7 +4,9 @@ import contextlib
 import functools
 import importlib.machinery
 import importlib.util
+import itertools
 import pickle
+import pickletools
 import sys
 from collections.abc import Callable, Collection, Iterable
 from types import FunctionType, MethodType, ModuleType
@@ -16,6 +18,10 @@ from caravel.protocol.errors import SerializationError
 from caravel.serialization.context.option_credentials import is_private_option
 from caravel.serialization.context.option_defaults import DEFAULT_CHECKS
 from caravel.serialization.context.option_table import OPTION_TABLE
+from caravel.serialization.modules.locations import ModuleKind, get_module_kind
+
+local_callbacks: dict[str, tuple[object, ...]] = {"functions": ()}
+"""The callbacks of options that refer to local modules. Each function's state includes them."""
 
 
 class OptionSnapshot:
@@ -59,6 +65,13 @@ class OptionSnapshot:
                 pass
             changed_libraries.append((name, module))
         return changed_libraries
+
+    def publish_local_callbacks(self) -> None:
+        """Call this after `serialize_options`."""
+        callbacks = itertools.chain(*self._callbacks.values())
+        functions = tuple(function for function, data in callbacks if _names_local_module(data))
+        if list(map(id, functions)) != list(map(id, local_callbacks["functions"])):
+            local_callbacks["functions"] = functions
 
     def list_default_libraries(self) -> list[str]:
         names = []
@@ -184,6 +197,10 @@ def _is_current(callback: tuple[object, bytes]) -> bool:
     return False
 
 
+def _names_local_module(data: bytes) -> bool:
+    return any(get_module_kind(item) is ModuleKind.LOCAL for _, item, _ in pickletools.genops(data))
+
+
 def _prepare_value(
     value: Any,
     option_name: str,
@@ -204,7 +221,7 @@ def _prepare_value(
         raise SerializationError(
             f"cannot serialize the library option {option_name}: {error}; set it inside the task"
         ) from error
-    if callable(value) and b"cloudpickle" in data:
+    if callable(value) and (b"cloudpickle" in data or _names_local_module(data)):
         callbacks.append((value, data))
     if isinstance(value, FunctionType | MethodType):
         # A formatter or a callback can be in a local module, which is loaded later or not at all.
@@ -216,4 +233,6 @@ _load_function = functools.lru_cache(pickle.loads)
 
 
 def _call_pickled_function(data: bytes, /, *args: Any, **kwargs: Any) -> Any:
-    return _load_function(data)(*args, **kwargs)
+    # Each load of a task's function replaces those of local modules.
+    load_function = pickle.loads if local_callbacks["functions"] else _load_function
+    return load_function(data)(*args, **kwargs)

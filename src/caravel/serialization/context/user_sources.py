@@ -6,6 +6,7 @@ import functools
 import itertools
 import json
 import os
+import pathlib
 import re
 import sys
 import tokenize
@@ -19,6 +20,7 @@ from caravel.serialization.context.code_outlines import build_outline
 from caravel.serialization.context.executed_code import (
     iterate_embedded_code,
     list_executed_code,
+    list_executed_names,
     list_run_files,
     transform_cell,
 )
@@ -27,6 +29,7 @@ from caravel.serialization.modules.locations import SCRIPT_NAMES, get_namespace,
 
 _COMMAND_OPTION = re.compile(r"-[bBdEiIOPqRsSuvx]*c")  # It may follow options without a value.
 _EXECUTING_CALL = re.compile(r"\b(exec|run_path|run_(line|cell)_magic)\s*\(")
+_MAX_NAMED_SOURCE_SIZE = 1 << 20  # A larger value or file is data that the code mentions.
 
 
 class UserSource(NamedTuple):
@@ -56,7 +59,7 @@ def iterate_sources(module_names: list[str]) -> Iterator[UserSource]:
         if (source := pending.pop()) not in visited:
             visited.add(source)
             yield source
-            pending += reversed(_list_embedded_sources(source))
+            pending += reversed([*_list_embedded_sources(source), *_iterate_named_sources(source)])
 
 
 def _iterate_module_sources(name: str) -> Iterator[UserSource]:
@@ -93,6 +96,24 @@ def _list_embedded_sources(source: UserSource) -> list[UserSource]:
         else:
             sources.append(source._replace(text=text, code=None))
     return sources
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _list_code_names(source: UserSource) -> list[str]:
+    return list_executed_names(source.parse_tree()) if _EXECUTING_CALL.search(source.text) else []
+
+
+def _iterate_named_sources(source: UserSource) -> Iterator[UserSource]:
+    """Yield the text, or the file, in each global that `source` passes to `exec` or `runpy`."""
+    for name in _list_code_names(source):
+        value = get_namespace(sys.modules.get(source.module_name)).get(name)
+        if not issubclass(type(value), str | pathlib.PurePath):
+            continue
+        if os.path.isfile(text := str(value)):
+            if os.path.getsize(text) <= _MAX_NAMED_SOURCE_SIZE:
+                yield from _list_file_sources(source.module_name, text)
+        elif len(text) <= _MAX_NAMED_SOURCE_SIZE:
+            yield source._replace(text=text, code=None)
 
 
 def _list_file_sources(module_name: str, path: str) -> list[UserSource]:

@@ -47,10 +47,10 @@ _COMPREHENSION_NAMES = frozenset({"<listcomp>", "<setcomp>", "<dictcomp>", "<gen
 _EVALUATING_FUNCTION_NAMES = frozenset({"eval", "evaluate", "sql"})
 IDENTIFIER = re.compile(r"[^\W\d]\w*")
 _QUERY_VARIABLE = re.compile(r"@([^\W\d]\w*)")  # `DataFrame.query` reads its caller's globals.
-_MUTATING_METHOD_NAMES = frozenset(
+MUTATING_METHOD_NAMES = frozenset(
     {"add", "append", "extend", "insert", "setdefault", "update", "__setitem__"}
 )
-_REMOVING_METHOD_NAMES = frozenset(
+REMOVING_METHOD_NAMES = frozenset(
     {"__delitem__", "clear", "discard", "pop", "popitem", "remove", "reverse", "sort"}
     | {"difference_update", "intersection_update", "symmetric_difference_update"}
 )
@@ -211,9 +211,9 @@ class CodePaths:
                 paths.append(GlobalPath(root.module_name, tuple(names)))
         is_called = any(_iterate_call_flags(items[start], items[index - 1], items[index]))
         change = None if is_called else _classify_use(items, index)
-        if len(names) > 1 and names[-1] in _MUTATING_METHOD_NAMES:
+        if len(names) > 1 and names[-1] in MUTATING_METHOD_NAMES:
             names[-1] = ANY_ITEM
-        elif len(names) > 1 and names[-1] in _REMOVING_METHOD_NAMES:
+        elif len(names) > 1 and names[-1] in REMOVING_METHOD_NAMES:
             names[-1] = ALL_ITEMS
         elif change in (ANY_ITEM, ALL_ITEMS):
             names.append(change)
@@ -326,7 +326,7 @@ def _classify_use(items: list[dis.Instruction], index: int) -> str | None:
 
 def _is_mutating_method(item: dis.Instruction) -> bool:
     return item.opname in ATTRIBUTE_LOADS and (
-        item.argval in _MUTATING_METHOD_NAMES or item.argval in _REMOVING_METHOD_NAMES
+        item.argval in MUTATING_METHOD_NAMES or item.argval in REMOVING_METHOD_NAMES
     )
 
 

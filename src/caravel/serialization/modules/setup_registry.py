@@ -92,6 +92,12 @@ class SetupRegistry:
         """Return the monitors of `key` and of the values that share objects with it."""
         return [self.monitors[item] for item in self._groups.get(key, ())]
 
+    def list_classes(self) -> list[type]:
+        """Return those that setup functions have defined. Any output may hold their instances."""
+        entries = (item for item in self.entries.values() if isinstance(item, StoredSetup))
+        values = (self.values.get(key) for item in entries for key, _, _ in item.classes)
+        return [value for value in values if isinstance(value, type)]
+
     def list_value_ids(self) -> list[int]:
         return list(map(id, self.values.values()))
 

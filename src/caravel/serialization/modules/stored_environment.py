@@ -42,6 +42,8 @@ class StoredSetup(Record):
     module_names: list[str]  # The local modules that it imports, directly or not.
     # The globals that keep the executor's values, and whether each value can be pickled.
     assigned_names: list[tuple[GlobalName, bool]]
+    # Those of them that are classes which it has defined, with their tokens and layouts.
+    classes: list[tuple[GlobalName, str, str]] = []
 
 
 class Version1Path(Record):

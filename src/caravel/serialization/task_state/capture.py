@@ -27,7 +27,7 @@ from caravel.serialization.task_state.collector import StateCollector
 from caravel.serialization.task_state.global_paths import GlobalPaths, ObjectPath
 from caravel.serialization.task_state.large_collections import CollectionCopy, StatePickler
 from caravel.serialization.task_state.live_state import ABSENT
-from caravel.serialization.task_state.other_threads import list_other_threads
+from caravel.serialization.task_state.other_threads import has_other_threads
 from caravel.serialization.task_state.pickle_template import (
     MAX_TEMPLATE_SIZE,
     PickleTemplate,
@@ -92,6 +92,7 @@ class FunctionCapture:
         self.arrays_by_owner: dict[int, list[Any]] = {}
         self._pandas_objects: list[object] = []
         self.global_paths = GlobalPaths({}, [])
+        self.global_snapshots: list[StateSnapshot] = []  # One for each global, or none.
         self.has_refused_nodes = False
         self.collector = StateCollector((), None)
         self.monitor: ChangeMonitor | None = None
@@ -144,6 +145,13 @@ class FunctionCapture:
             self.function, self.root_sets, imports_modules=False, indexed_ids=object_ids
         )
 
+    def record_globals(self) -> None:
+        """Fill `global_snapshots`, and find all paths. No object may have changed yet."""
+        if not self.global_snapshots:
+            self.global_paths.collect_paths(includes_parts=True)
+            values = self.collector.global_values.values()
+            self.global_snapshots = [StateSnapshot([value]) for value in values]
+
     def is_current(self) -> bool:
         return self._allows_reuse() and self.monitor is not None and self.monitor.is_current()
 
@@ -184,7 +192,7 @@ class FunctionCapture:
         vars(capture).pop("blob_id", None)
         # Another thread may have assigned a number between the comparison and its read.
         is_valid = len(capture.data) <= MAX_TEMPLATE_SIZE and (
-            not list_other_threads() or capture.is_current()
+            not has_other_threads() or capture.is_current()
         )
         return capture if is_valid else None
 
@@ -223,9 +231,9 @@ class FunctionCapture:
         return search, pickler, self._take_snapshot(search)
 
     def _serialize_state(self) -> None:
-        has_other_threads = bool(list_other_threads())
+        is_concurrent = has_other_threads()
         search, pickler, snapshot = self._read_state()
-        if has_other_threads:
+        if is_concurrent or has_other_threads():
             # The snapshot follows the pickle, so it has a change that the pickle may lack. It does
             # describe a second pickle, if it is still current after that one.
             first_snapshot, first_values = snapshot, self.collector.global_values

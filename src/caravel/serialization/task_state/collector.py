@@ -19,7 +19,9 @@ from caravel.serialization.annotations import TYPE_PARAMETER_CLASSES, reduce_typ
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.class_structures import record_class_structure
 from caravel.serialization.classes import copy_class, describe_class_layout, register_class
+from caravel.serialization.context import library_options
 from caravel.serialization.context.accessors import list_accessors
+from caravel.serialization.context.library_options import local_callbacks
 from caravel.serialization.function_values import sent_functions
 from caravel.serialization.generators import compute_generator_key
 from caravel.serialization.library_objects import set_attributes
@@ -48,6 +50,7 @@ from caravel.serialization.task_state.constant_names import ConstantSet, name_co
 from caravel.serialization.task_state.constants import mark_task_capture, set_constants
 from caravel.serialization.task_state.definition_order import (
     set_name_order,
+    set_subclass_filter,
     set_subclass_order,
     sort_by_creation,
 )
@@ -56,7 +59,7 @@ from caravel.serialization.task_state.frozen_globals import (
     require_unchanged_globals,
 )
 from caravel.serialization.task_state.global_reader import GlobalReader, is_user_root
-from caravel.serialization.task_state.live_state import get_class_namespace
+from caravel.serialization.task_state.live_state import assign_global, get_class_namespace
 from caravel.serialization.task_state.references import (
     Root,
     is_plain_class,
@@ -124,6 +127,11 @@ class StateCollector(GlobalReader):
         for target in installed_changes.list_targets():
             self._pending_items += self._read_target(target)
         self.fingerprints += installed_changes.list_version_getters()
+        self.lookups.append((local_callbacks, "functions"))
+        if callbacks := local_callbacks["functions"]:
+            self._add_value(None, "the callbacks of library options", callbacks)
+            namespace = Call(pkgutil.resolve_name, f"{library_options.__name__}:local_callbacks")
+            self._pending_items.append(Call(assign_global, namespace, "functions", callbacks))
         remainder = _Deferred(lambda: (list, (), None, self._iterate_rounds()))
         instances = _Deferred(lambda: (list, (list(self.instances.values()),)))
         return [function, remainder, instances, self.generators]
@@ -152,6 +160,7 @@ class StateCollector(GlobalReader):
         self._is_complete = is_idle and not (items or self._pending_items or self._optional_roots)
         if self._is_complete and (classes := self.list_searched_classes()):
             items.append(Call(set_subclass_order, sort_by_creation(classes)))
+            items += [Call(set_subclass_filter, classes)] if setups.entries else []
             self.fingerprints.append(lambda: list(map(type.__subclasses__, classes)))
         if self._is_complete and (self._user_instances or self._ancestor_constants):
             instances = self._user_instances.values()

@@ -5,8 +5,8 @@ import itertools
 from collections.abc import Collection
 from typing import Any
 
-from caravel.serialization.classes import is_copied_class
-from caravel.serialization.task_state.live_state import Owner, get_class_namespace
+from caravel.serialization.classes import active_classes, get_class_token, is_copied_class
+from caravel.serialization.task_state.live_state import Owner, get_active_state, get_class_namespace
 
 
 def set_name_order(owner: Owner, names: list[str]) -> None:
@@ -39,3 +39,19 @@ def set_subclass_order(classes: list[Any]) -> None:
     if any(item != sorted(item, key=positions.__getitem__) for item in _list_siblings(classes)):
         for cls in filter(is_copied_class, classes):
             type.__setattr__(cls, "__bases__", cls.__bases__)
+
+
+def set_subclass_filter(classes: list[type]) -> None:
+    """A class that a setup function has created also has the subclasses of other functions."""
+    for cls in classes:
+        if not is_copied_class(cls) and "__subclasses__" not in vars(cls):
+            get_active_state().assign_value(cls, "__subclasses__", classmethod(_list_subclasses))
+
+
+def _list_subclasses(cls: type) -> list[type]:
+    subclasses: list[type] = type.__subclasses__(cls)
+    return [
+        item
+        for item in subclasses
+        if not is_copied_class(item) or active_classes.get(get_class_token(item) or "") is item
+    ]

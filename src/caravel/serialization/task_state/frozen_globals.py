@@ -20,7 +20,7 @@ _MUTUAL_RECURSION_SYMBOL = ".numba.unresolved"
 # An instruction or a constant, except those that hold the ID of a compilation.
 _INSTRUCTION = re.compile(r"^(?: |@(?!\.const\.pickle|.*missing Environment)).*", re.M)
 # In LLVM's text, these differ between equal compilations: symbols, metadata IDs and comments.
-_GENERATED_TEXT = re.compile(r'(\bc"[^"]*")|[@$]"[^"]*"|[@!#$][\w.$-]+|;.*')
+_GENERATED_TEXT = re.compile(r'(\bc"[^"]*")|[@$]"[^"]*"|(?:[@!#$]|%_ZN)[\w.$-]+|;.*')
 
 _first_digests = weakref.WeakKeyDictionary[object, dict[str, bytes]]()
 _verified_libraries = weakref.WeakSet[object]()
@@ -114,8 +114,8 @@ def _is_immutable(value: object) -> bool:
 
 def _is_outdated(dispatcher: Any, overload: Any, constants: dict[str, Any]) -> bool:
     """A difference from a new compilation counts only if a second one reproduces it."""
-    if _MUTUAL_RECURSION_SYMBOL in _get_llvm_text(overload):  # A copy is no part of that cycle.
-        return any(
+    if _MUTUAL_RECURSION_SYMBOL in _get_llvm_text(overload):
+        return _is_cycle_outdated(dispatcher, overload) or any(
             _compute_digest(value) != _compute_digest(constants[name])
             for name, value in _list_compiled_values(overload)
             if name in constants and not callable(value)
@@ -126,17 +126,60 @@ def _is_outdated(dispatcher: Any, overload: Any, constants: dict[str, Any]) -> b
     return instructions == _count_instructions(_compile_copy(dispatcher, overload))
 
 
+def _is_cycle_outdated(dispatcher: Any, overload: Any) -> bool:
+    """The code of a cycle depends on the function that was called first, so each one is tried."""
+    dispatchers = [item for item in _list_callees(dispatcher) if dispatcher in _list_callees(item)]
+
+    def compile_cycle(first_index: int, signature: object) -> Any:
+        copies = _copy_dispatchers(dispatchers)
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            copies[first_index].compile(signature)  # Type inference may need another order.
+        return copies[0].overloads.get(overload.signature.args)
+
+    is_outdated = False
+    for index, item in enumerate(dispatchers):
+        for signature in item.signatures:
+            if (first := compile_cycle(index, signature)) is not None:
+                if (instructions := _count_instructions(first)) == _count_instructions(overload):
+                    return False
+                second = compile_cycle(index, signature)
+                is_outdated |= instructions == _count_instructions(second)
+    return is_outdated
+
+
+def _list_callees(dispatcher: Any) -> list[Any]:
+    """Return `dispatcher`, and those that it calls directly or not."""
+    dispatchers = [dispatcher]
+    for item in dispatchers:
+        for value in _read_constants(item.py_func).values():
+            if type(value) is type(dispatcher) and value not in dispatchers:
+                dispatchers.append(value)
+    return dispatchers
+
+
+def _copy_dispatchers(dispatchers: list[Any]) -> list[Any]:
+    """Return equivalents for the present globals, which call each other."""
+    copies = {}
+    for item in dispatchers:
+        original = item.py_func
+        cells = tuple(types.CellType(cell.cell_contents) for cell in original.__closure__ or ())
+        function = types.FunctionType(
+            original.__code__, original.__globals__.copy(), None, original.__defaults__, cells
+        )
+        copies[id(item)] = type(item)(function, item.locals, item.targetoptions)
+    for copy in copies.values():
+        namespace = copy.py_func.__globals__
+        namespace |= {
+            name: copies[id(item)] for name, item in namespace.items() if id(item) in copies
+        }
+        for cell in copy.py_func.__closure__ or ():
+            cell.cell_contents = copies.get(id(cell.cell_contents), cell.cell_contents)
+    return list(copies.values())
+
+
 def _compile_copy(dispatcher: Any, overload: Any) -> Any:
-    """Return the equivalent of `overload` for the present globals. A recursion calls the copy."""
-    original = dispatcher.py_func
-    namespace = original.__globals__.copy()
-    cells = tuple(types.CellType(cell.cell_contents) for cell in original.__closure__ or ())
-    function = types.FunctionType(original.__code__, namespace, None, original.__defaults__, cells)
-    copy = type(dispatcher)(function, dispatcher.locals, dispatcher.targetoptions)
-    namespace |= {name: copy for name, value in namespace.items() if value is dispatcher}
-    for cell in cells:
-        if cell.cell_contents is dispatcher:
-            cell.cell_contents = copy
+    """Return the equivalent of `overload` for the present globals."""
+    (copy,) = _copy_dispatchers([dispatcher])
     with warnings.catch_warnings(action="ignore"):
         copy.compile(overload.signature)
     return copy.overloads.get(overload.signature) or copy.overloads[overload.signature.args]

@@ -305,6 +305,7 @@ class GlobalReader(ReferenceCollector):
         else:
             self.fingerprints.append(lambda: [read_value(owner, name)])
         value = read_value(owner, name)
+        installed_changes.record_assigned_wrapper(value, target)
         if value is ABSENT or installed_changes.is_original_definition(value, target):
             return []
         self._add_value(target.module_name, name, value)

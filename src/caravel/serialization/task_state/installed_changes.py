@@ -4,6 +4,7 @@ Bytecode selects the attributes, and their values are read from the process. Sto
 the `assign_` functions by name. See journal/direct-call-check.md.
 """
 
+import ast
 import functools
 import importlib
 import inspect
@@ -19,7 +20,13 @@ from caravel.serialization.context.executed_code import (
     prompt_history,
 )
 from caravel.serialization.context.imported_modules import TOOL_PACKAGES
-from caravel.serialization.context.user_sources import UserSource, iterate_sources
+from caravel.serialization.context.user_sources import (
+    UserSource,
+    iterate_sources,
+    iterate_user_sources,
+    parse_source,
+    read_source,
+)
 from caravel.serialization.modules.code_paths import (
     ALL_ITEMS,
     ANY_ATTRIBUTE,
@@ -38,7 +45,8 @@ from caravel.serialization.modules.locations import (
     get_namespace,
     get_registered_name,
 )
-from caravel.serialization.reducers import get_global_name
+from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, assigned_wrappers, get_global_name
+from caravel.serialization.task_state.argument_changes import collect_argument_changes
 from caravel.serialization.task_state.class_state import get_plain_function, is_user_function
 from caravel.serialization.task_state.installed_objects import (
     CONTAINER_TYPES,
@@ -50,6 +58,8 @@ from caravel.serialization.task_state.library_registries import iterate_registri
 from caravel.serialization.task_state.live_state import ABSENT, get_active_state
 
 _DEFINITION_TYPES = type, types.FunctionType, types.BuiltinFunctionType
+_WRAPPER_TYPES = types.FunctionType, CACHED_FUNCTION_TYPE
+_MAX_LAYER_COUNT = 16
 _MAX_PASSED_TABLE_LENGTH = 10_000
 # These belong to the process, or are sent in its context.
 _EXCLUDED_PREFIXES = (
@@ -136,9 +146,15 @@ def _find_changes(*cache_key: object) -> _Changes:
     paths |= dict.fromkeys(_iterate_indirect_paths(code))
     paths = dict.fromkeys(item for path in paths for item in _expand_aliases(path, aliases))
     targets, links = [], [ObjectLink(*path) for path in imports.values() if _is_sent(path)]
-    for module_name, names in (item for path in paths for item in _resolve_path(path, imports)):
+    resolved_paths = ((path, item) for path in paths for item in _resolve_path(path, imports))
+    for path, (module_name, names) in resolved_paths:
         if not _is_sent(GlobalPath(module_name, names)):
             continue
+        if names[-1] == PASSED_VALUE and (
+            type(ObjectLink(module_name, names[:-1]).find_value()) in CONTAINER_TYPES
+        ):
+            changes = collect_argument_changes(tuple(iterate_user_sources()))
+            names = *names[:-1], changes.get(path.names[-2], PASSED_VALUE)
         if names[-1] in (ANY_ITEM, ALL_ITEMS, PASSED_VALUE):
             link = ObjectLink(module_name, names[:-1], True, names[-1] == ALL_ITEMS)
             links.append(link)
@@ -243,6 +259,28 @@ def list_version_getters() -> list[Callable[[], object]]:
 def is_original_definition(value: Any, target: Target) -> bool:
     """Return whether `value` is the function or class that its package defines as `target`."""
     return callable(value) and get_global_name(value) == (target[0], ".".join(target.names))
+
+
+def record_assigned_wrapper(value: Any, target: Target) -> None:
+    """A library's decorator gives a patch the original's name, but adds a layer to its wrappers."""
+    layers = [value]
+    while type(layers[-1]) in _WRAPPER_TYPES and "__wrapped__" in vars(layers[-1]):
+        if len(layers) > _MAX_LAYER_COUNT:
+            return
+        layers.append(layers[-1].__wrapped__)
+    if len(layers) > 1 and is_original_definition(value, target):
+        code = getattr(layers[-1], "__code__", None)
+        if len(layers) - 1 > (_count_decorators(code) if type(code) is types.CodeType else 0):
+            assigned_wrappers.add(value)
+
+
+def _count_decorators(code: types.CodeType) -> int:
+    for node in ast.walk(parse_source(read_source(code.co_filename, 0))):
+        is_function = isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)
+        decorators = getattr(node, "decorator_list", ()) if is_function else ()
+        if decorators and decorators[0].lineno == code.co_firstlineno:
+            return len(decorators)
+    return 0
 
 
 def select_items(owner: dict[Any, Any], target: Target) -> list[tuple[Any, object]]:

@@ -19,7 +19,7 @@ from caravel.serialization.task_state.buffers import (
     is_buffer_type,
 )
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
-from caravel.serialization.task_state.other_threads import list_other_threads
+from caravel.serialization.task_state.other_threads import has_other_threads
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot, get_instance_dict
 from caravel.serialization.task_state.state_reducers import Assignment, Call, find_state_reducer
@@ -38,7 +38,7 @@ class CollectionCopy:
         self.collection = collection  # Keeps its `id` in use.
         self.references = ReferenceCollector()
         # With another thread, the first snapshot detects a change during the pickle.
-        snapshot = StateSnapshot([collection]) if list_other_threads() else None
+        snapshot = StateSnapshot([collection]) if has_other_threads() else None
         self.buffer = copy_buffer(
             memoryview(b"".join(serialize_value(collection, self.references)))
         )

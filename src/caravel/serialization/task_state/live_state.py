@@ -11,10 +11,9 @@ import importlib
 import re
 import threading
 import types
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
-from caravel.protocol.errors import GraphError
 from caravel.serialization.classes import get_package_name, is_copied_class
 from caravel.serialization.modules.locations import (
     USER_KINDS,
@@ -25,7 +24,6 @@ from caravel.serialization.modules.locations import (
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.task_state.other_threads import list_other_threads
 
-_ISOLATION_TIMEOUT_S = 600
 # Python and frameworks add these names to a class on first use.
 _LAZY_NAME = re.compile(
     r"_sa_|__(annotat\w+|abstractmethods|\w*proto\w*|pydantic_\w+|signature|slotnames)__$"
@@ -88,6 +86,10 @@ class LiveState:
         entry = self._originals.get((id(owner), name))
         return read_value(owner, name) if entry is None else entry[1]
 
+    def list_originals(self) -> list[tuple[Owner, str, object]]:
+        """Another thread may call this."""
+        return [(owner, key[1], value) for key, (owner, value) in self._originals.copy().items()]
+
     def activate(self) -> None:
         if active.state is not self:
             deactivate_state()
@@ -147,9 +149,10 @@ scope_constants = contextvars.ContextVar[Any]("scope_constants", default=None)
 client_instances = contextvars.ContextVar[list[object] | None]("client_instances", default=None)
 # For `run_sequential`: the native functions that the client has replaced, by module and name.
 replaced_functions: dict[tuple[str, str], object] = {}
-_isolation_lock = threading.RLock()  # All threads share the modules.
+isolation_lock = threading.RLock()  # All threads share the modules.
 # While a task runs in this process, the other threads that existed at its start.
 excluded_threads: list[threading.Thread] = []
+running_states: list[tuple[LiveState]] = []  # Of those tasks. Each tuple stands for one call.
 
 
 def find_constant_table() -> Any:
@@ -169,35 +172,24 @@ def deactivate_state() -> None:
 
 
 @contextlib.contextmanager
-def isolate_state() -> Iterator[None]:
-    """Undo the state that the block activates. The block may be inside a task."""
-    with _isolation_lock:
+def isolate_state() -> Iterator[Callable[[], None]]:
+    """Undo the state that the block activates. The block may be inside a task.
+
+    Yield a function that adds the state to `running_states`. Call it when that state is complete.
+    """
+    with isolation_lock:
         outer_state, active.state = active.state, None
-        outer_count = len(excluded_threads)
+        outer_count, outer_states = len(excluded_threads), running_states.copy()
+        running_states.clear()  # No other thread may read a partial load.
         excluded_threads.extend(list_other_threads())
         try:
-            yield
+            yield lambda: running_states.extend([*outer_states, (get_active_state(),)])
         finally:
+            running_states.clear()
             deactivate_state()
+            running_states.extend((state,) for (state,) in outer_states)
             active.state = outer_state
             del excluded_threads[outer_count:]
-
-
-@contextlib.contextmanager
-def exclude_isolated_state() -> Iterator[None]:
-    """Wait until the modules no longer have the globals of a task in another thread."""
-    if threading.current_thread() not in excluded_threads:  # The task may have started this thread.
-        yield
-        return
-    if not _isolation_lock.acquire(timeout=_ISOLATION_TIMEOUT_S):
-        raise GraphError(
-            f"bind() waited {_ISOLATION_TIMEOUT_S} s for a task of run_sequential or replay_task "
-            "in another thread, whose globals replace this program's; bind after that call returns"
-        )
-    try:
-        yield
-    finally:
-        _isolation_lock.release()
 
 
 def _list_names(owner: Owner) -> set[str]:

@@ -1,5 +1,6 @@
 """Finds the user's other threads, which may change a value while this thread copies it."""
 
+import sys
 import threading
 
 _OWN_NAME_PREFIX = "caravel-"
@@ -12,3 +13,9 @@ def list_other_threads() -> list[threading.Thread]:
         for thread in threading.enumerate()
         if thread is not current_thread and not thread.name.startswith(_OWN_NAME_PREFIX)
     ]
+
+
+def has_other_threads() -> bool:
+    """`threading` does not list a thread that `_thread` or a native library has started."""
+    unlisted_ids = sys._current_frames().keys() - {item.ident for item in threading.enumerate()}
+    return bool(list_other_threads() or unlisted_ids - {threading.get_ident()})

@@ -40,7 +40,11 @@ from caravel.serialization.task_state.live_state import (
     resolve_instance,
     resolve_namespace,
 )
-from caravel.serialization.task_state.sentinels import find_sentinel_key, reduce_sentinel
+from caravel.serialization.task_state.sentinels import (
+    find_sentinel_key,
+    reduce_library_sentinel,
+    reduce_sentinel,
+)
 from caravel.serialization.task_state.state_reducers import (
     Call,
     find_state_reducer,
@@ -198,7 +202,7 @@ def reduce_proxy(value: object) -> Any:
     """Pickle would call the `__getattr__` of an empty instance, which often recurses endlessly."""
     cls: type = type(value)
     if not hasattr(cls, "__getattr__"):
-        return NotImplemented
+        return reduce_library_sentinel(value) if is_plain_class(cls) else NotImplemented
     if is_plain_class(cls):
         return reduce_instance(value)
     has_only_slots = has_default_pickling(cls) and not any(map(is_native_class, cls.__mro__[:-1]))

@@ -5,6 +5,7 @@ import functools
 import importlib
 import itertools
 import math
+import pkgutil
 import sys
 import threading
 from typing import Any
@@ -13,6 +14,7 @@ from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.modules.locations import (
     SCRIPT_NAMES,
     USER_KINDS,
+    ModuleKind,
     get_module_kind,
     get_namespace,
     list_local_modules,
@@ -45,6 +47,21 @@ def find_sentinel_key(value: object) -> _Key | None:
         name = _search_module(value, type(value).__module__)
         name = name if name and name[1].isupper() else None
     return name and _register_sentinel(value, name)
+
+
+def reduce_library_sentinel(value: object) -> Any:
+    """A package compares a constant such as NumPy's `_Unspecified` by identity."""
+    cls = type(value)
+    is_constant = get_module_kind(
+        cls.__module__
+    ) is ModuleKind.INSTALLED and not object.__getstate__(value)
+    if (
+        is_constant
+        and cls.__eq__ is object.__eq__
+        and (name := _search_module(value, cls.__module__))
+    ):
+        return pkgutil.resolve_name, (":".join(name),)
+    return NotImplemented
 
 
 def get_sentinel_key(value: object) -> _Key | None:

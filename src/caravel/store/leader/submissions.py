@@ -28,6 +28,7 @@ from caravel.protocol.errors import (
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
 from caravel.protocol.package_versions import (
     find_changed_package,
+    find_replaced_library,
     pin_reused_versions,
     remove_digests,
     select_package_versions,
@@ -131,7 +132,8 @@ class RunSubmissions:
                 validate_plan(plan)
             if request.imports is not None:
                 imports = request.imports
-                if name := find_changed_package(imports.package_versions, versions):
+                name = find_changed_package(reused_versions, versions)
+                if name := name or find_replaced_library(reused_versions, request.package_versions):
                     # Equal tasks use packages that both runs list, so nothing can be reused.
                     imports = RunImports(imports.referenced_outputs)
                     header.rerun_reasons = [RerunReason("", "package", name, plan.task_count, 0)]
