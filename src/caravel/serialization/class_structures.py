@@ -2,11 +2,17 @@
 
 import enum
 import re
+import sys
 import types
 from typing import Any
 
 from caravel.protocol.identifiers import compute_digest
-from caravel.serialization.classes import class_structures, is_copied_class, register_class
+from caravel.serialization.classes import (
+    class_structures,
+    find_registered_class,
+    is_copied_class,
+    register_class,
+)
 from caravel.serialization.pickler import is_class_pickled_by_value
 
 _ADDRESS = re.compile(r" at 0x\w+")
@@ -29,3 +35,15 @@ def record_class_structure(cls: type) -> str:
     text = _ADDRESS.sub("", repr((parents, contents, slots)))
     class_structures[cls] = compute_digest(text.encode()).hex()[:16]
     return class_structures[cls]
+
+
+def find_local_class(token: str) -> type | None:
+    """Return the class of `token` that this process has already, if any."""
+    if (cls := find_registered_class(token)) is None:
+        # Another process of the same script has an equal class of its own.
+        own_class = getattr(sys.modules["__main__"], token.partition("-")[0], None)
+        if isinstance(own_class, type):
+            register_class(own_class)
+            record_class_structure(own_class)  # A replay then uses it too.
+            cls = find_registered_class(token)
+    return cls

@@ -8,19 +8,16 @@ import collections
 import functools
 import io
 import pickle
-import sys
 import threading
 import weakref
 from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.class_structures import record_class_structure
+from caravel.serialization.class_structures import find_local_class
 from caravel.serialization.classes import (
     add_imported_class,
-    find_registered_class,
     is_imported_class,
-    register_class,
 )
 from caravel.serialization.identity.pickles import PickleHasher
 from caravel.serialization.result_classes import serialize_class_content
@@ -34,13 +31,7 @@ _import_lock = threading.RLock()
 
 def resolve_run_class(definitions: bytes, token: str) -> type | None:
     """Return this process's own class of `token`, or else the copy from a run's `definitions`."""
-    cls = find_registered_class(token)
-    if cls is None:  # Another process of the same script has an equal class of its own.
-        own_class = getattr(sys.modules["__main__"], token.partition("-")[0], None)
-        if isinstance(own_class, type):
-            register_class(own_class)
-            record_class_structure(own_class)  # A replay then uses it too.
-            cls = find_registered_class(token)
+    cls = find_local_class(token)
     if (cls is not None and not is_imported_class(cls)) or not definitions:
         return cls
     with _import_lock:

@@ -7,6 +7,7 @@ import sys
 import typing
 from typing import Any
 
+from caravel.serialization.class_structures import find_local_class
 from caravel.serialization.instances import PICKLING_METHOD_NAMES
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
 from caravel.serialization.restricted.placeholders import GuardedGlobal
@@ -27,10 +28,8 @@ def find_imported_global(module_name: str, qualified_name: str) -> Any:
 
 def find_token_class(token: str) -> Any:
     """Return this process's class of `token`, in the form of `guard_class`."""
-    from caravel.serialization.imported_classes import resolve_run_class  # It imports this module.
-
     module_name, _, qualified_name = token.rsplit("-", 2)[0].partition(":")
-    cls = find_imported_global(module_name, qualified_name) or resolve_run_class(b"", token)
+    cls = find_imported_global(module_name, qualified_name) or find_local_class(token)
     return guard_class(cls)
 
 
