@@ -7,6 +7,7 @@ import textwrap
 
 import pytest
 
+CAP_SYS_ADMIN = 21
 PREAMBLE = """
 import contextlib, os, pathlib, stat, subprocess, sys
 import caravel
@@ -115,3 +116,18 @@ def test_second_mount_of_a_hidden_path_is_hidden(
             assert len(paths) > 1
             wait_until(lambda: run_task(cluster, read_files, paths) == ["pixels"], 30)
     """)
+
+
+def test_task_inherits_no_capability_of_the_nodes(mount_namespace_command):
+    """A service manager or a container runtime may give the nodes such capabilities."""
+    script = """
+import caravel, pathlib
+with caravel.LocalCluster(1, 1, replicas=1) as cluster, cluster.connect(user="ada") as client:
+    read_text = caravel.task(pathlib.Path.read_text)
+    print(client.submit(read_text.bind(pathlib.Path("/proc/self/status"))).result(60))
+"""
+    options = "--inh-caps=+sys_admin", "--ambient-caps=+sys_admin"
+    command = [*mount_namespace_command, "setpriv", *options, sys.executable, "-c", script]
+    lines = subprocess.check_output(command, text=True, timeout=200).splitlines()
+    masks = [int(line.split()[1], 16) for line in lines if line.startswith("Cap")]
+    assert [mask >> CAP_SYS_ADMIN & 1 for mask in masks] == [0] * 5

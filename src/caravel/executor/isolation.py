@@ -49,7 +49,9 @@ def build_isolated_command(settings: str, command: list[str]) -> list[str]:
 def isolate_process(hidden_paths: list[str], visible_directory: str, uses_landlock: bool) -> None:
     hide_paths = _deny_paths if uses_landlock else _cover_paths
     hide_paths(list_aliases(hidden_paths), visible_directory)
-    (_restrict_capabilities if uses_landlock else _drop_capabilities)()
+    if not uses_landlock:
+        _drop_capabilities()
+    _restrict_capabilities()
 
 
 def read_mounts(pid: int | str = "self") -> list[tuple[bytes, str, str]]:
@@ -93,7 +95,10 @@ def _move_path(path: str, old_directory: str, new_directory: str) -> str:
 
 
 def _restrict_capabilities() -> None:
-    """It needs no CAP_SETPCAP. With `no_new_privs`, execve(2) restores none, even for root."""
+    """It needs no CAP_SETPCAP. With `no_new_privs`, execve(2) restores none, even for root.
+
+    The bounding set does not limit the inheritable and ambient sets: see capabilities(7).
+    """
     header, sets = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION_3, 0), (ctypes.c_uint32 * 6)()
     _check_result(_libc.capget(header, sets), "capget")
     mask = sum(1 << capability for capability in _KEPT_CAPABILITIES)
