@@ -88,13 +88,12 @@ def _fence_writers(commit_directory: Path, target_path: Path) -> None:
 
     Each writer that follows the confirmation finds `commit_directory`, and revokes it.
     """
-    confirm_run = task_hooks.confirm_run or (lambda: None)
     replaced_directories = staged_writes.list_other_executions(commit_directory.with_suffix(""))
     if needs_confirmation := bool(replaced_directories) or target_path.exists():
-        confirm_run()
+        task_hooks.confirm_run()
     staged_writes.revoke_other_commits(commit_directory, target_path.name)
     if not needs_confirmation and target_path.exists():
-        confirm_run()
+        task_hooks.confirm_run()
     for directory in replaced_directories:
         staged_writes.remove_write_directory(directory)
 

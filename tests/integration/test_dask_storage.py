@@ -1,5 +1,6 @@
 """Workers read the files that the client has opened, and write to the client's storage."""
 
+import asyncio
 import os
 import shutil
 import zipfile
@@ -24,6 +25,7 @@ from fsspec.implementations.local import LocalFileSystem
 import caravel
 from caravel.graph.dask_adapter import compile_dask_graph
 from caravel.graph.dask_locations import Location, locate_path
+from caravel.graph.dask_runtime import store_chunk
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import deserialize_value, serialize_value
 
@@ -223,7 +225,7 @@ def list_checkpointed_functions(graph):
     """The last write is always checkpointed, so it is omitted."""
     pending, names = list(dask.core.flatten([graph.outputs], (list, tuple))), set()
     for node in pending:
-        steps, inputs = node.arguments
+        steps, inputs, *_ = node.arguments
         pending += inputs
         if node.task.name == "finish-writes":
             last_write = inputs[0]
@@ -255,6 +257,16 @@ def update_zarr_by_group(source, target):
     return lambda: da.store(values, array, lock=False)
 
 
+def update_zarr_by_constant(source, target, expression):
+    da.ones(8, chunks=8).to_zarr(source)
+    array = zarr.open_array(target, mode="a", shape=(8,), chunks=(8,))
+    namespace = {"__name__": "__main__", "zarr": zarr}
+    exec(f"class Settings:\n  PATH = {source!r}", namespace)
+    function = eval(f"lambda: zarr.open_array({expression.format(source)})[:] + 1", namespace)
+    values = da.from_delayed(dask.delayed(function)(), (8,), float)
+    return lambda: da.store(values, array, lock=False)
+
+
 def update_xarray(source, target):
     for path in {source, target}:
         xr.Dataset({"red": ("x", np.ones(8))}).to_zarr(path, encoding={"red": {"chunks": 2}})
@@ -278,6 +290,8 @@ def update_parquet(source, target, **options):
 @pytest.mark.parametrize(
     "prepare_update",
     [
+        lambda *paths: update_zarr_by_constant(*paths, "{!r}"),
+        lambda *paths: update_zarr_by_constant(*paths, "Settings.PATH"),
         update_zarr_by_group,
         *(update_zarr, update_zarr_by_path, update_xarray, update_csv, update_parquet),
         lambda source, target: update_parquet(source, target, filesystem="arrow"),
@@ -288,6 +302,67 @@ def test_only_reads_of_written_data_are_checkpointed(tmp_path, prepare_update, i
     graph = compile_write(prepare_update(source, source if is_in_place else f"{source}-2"))
     assert graph.client_steps is None
     assert bool(list_checkpointed_functions(graph)) == is_in_place
+
+
+@pytest.mark.parametrize("is_in_place", [False])
+@pytest.mark.parametrize("writer_name", ["zarr", "csv"])
+def test_read_of_a_computed_path_is_checkpointed_if_it_is_written(
+    client, tmp_path, writer_name, is_in_place
+):
+    def read_values(name):
+        path = os.path.join(directory, name.lower())
+        values = zarr.open_array(path)[:] if writer_name == "zarr" else pd.read_csv(path)["area"]
+        return np.asarray(values) + 1
+
+    directory, values = str(tmp_path), np.zeros(50_000)
+    for path in tmp_path / "a", tmp_path / "b":
+        if writer_name == "zarr":
+            target = zarr.create_array(path, shape=values.shape, chunks=values.shape, dtype=float)
+        else:
+            pd.DataFrame({"area": values}).to_csv(path)
+    source = dask.delayed(read_values)("B" if is_in_place else "A")
+    array = da.from_delayed(source, values.shape, float)
+    if writer_name == "zarr":
+        write = da.store(array, target, lock=False, compute=False)
+    else:
+        write = dd.from_dask_array(array, ["area"]).to_csv([path], compute=False)
+    (run := client.submit(write)).result(TIMEOUT_S)
+    stored_sizes = [task.size or 0 for task in run.list_tasks() if task.is_stored]
+    assert (max(stored_sizes, default=0) > values.nbytes) == is_in_place
+    assert (read_values("B") == 2).all()
+
+
+def write_column(path, index):
+    """Write as a worker does. Each row shares its chunk with all other columns."""
+    target = zarr.open_array(path)
+    for row_index in range(target.shape[0]):
+        region = slice(row_index, row_index + 1), slice(index, index + 1)
+        arguments = np.full((1, 1), index), target, (slice(0, 1),) * 2
+        options = {"region": region, "lock": False, "return_stored": False, "load_stored": False}
+        store_chunk(da.core.load_store_chunk, [], *arguments, **options)
+
+
+@pytest.mark.parametrize("shard_shape", [None, (16, 4)])
+def test_unsynchronized_writers_may_write_parts_of_one_chunk(tmp_path, shard_shape):
+    options = {"shape": (16, 4), "chunks": (8, 4), "shards": shard_shape, "dtype": int}
+    target = zarr.create_array(tmp_path, **options)
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(write_column, [tmp_path] * 4, range(4)))
+    assert target[:].tolist() == [[0, 1, 2, 3]] * 16
+    assert not list(tmp_path.rglob(".caravel-*"))
+
+
+@pytest.mark.xfail(strict=True, reason="K38: only a LocalStore has a compare-and-swap")
+def test_writers_of_other_stores_may_write_parts_of_one_chunk(tmp_path):
+    class OverlappingStore(zarr.storage.LocalStore):
+        async def set(self, key, value):
+            if key.startswith("c/"):  # Another process writes between the read and this write.
+                await asyncio.to_thread(write_column, tmp_path, 1)
+            await super().set(key, value)
+
+    target = zarr.create_array(tmp_path, shape=(1, 3), chunks=(1, 3), dtype=int)
+    write_column(OverlappingStore(tmp_path), 2)
+    assert target[:].tolist() == [[0, 1, 2]]
 
 
 def test_concurrent_computations_may_write_parts_of_one_chunk(tmp_path):

@@ -1,6 +1,8 @@
 import functools
 import itertools
 import os
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -161,3 +163,11 @@ def test_concurrent_writers_of_one_path_all_succeed(tmp_path):
         list(pool.map(functools.partial(write_shapefile, tmp_path / "fields.shp"), texts))
     assert sorted(path.name for path in tmp_path.iterdir()) == ["fields.dbf", "fields.shp"]
     assert len({path.read_text() for path in tmp_path.iterdir()}) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="K84: a lost writer cannot be told from a paused one")
+def test_later_writer_removes_the_directory_of_a_killed_process(tmp_path):
+    source = "import caravel, os\nwith caravel.write_atomically('map.shp'): os._exit(0)"
+    subprocess.run([sys.executable, "-c", source], cwd=tmp_path, check=True)
+    write_shapefile(tmp_path / "map.shp", "later")
+    assert not list(tmp_path.glob(".caravel-*"))

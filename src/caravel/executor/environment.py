@@ -12,7 +12,11 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from caravel.executor.package_files import iterate_distributions, map_package_directories
+from caravel.executor.package_files import (
+    copy_missing_modules,
+    iterate_distributions,
+    map_package_directories,
+)
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.classes import add_copied_classes, add_setup_class, load_classes
 from caravel.serialization.context.user_code import is_user_file
@@ -71,6 +75,7 @@ class Environment:
         setups.entries.update(enumerate(spec.setups))
         # They serve spawned children. Here a module's file would lack the client's values.
         paths = [path for path in map(os.fsdecode, spec.search_paths) if path not in sys.path]
+        paths += copy_missing_modules(spec, self._directories)
         sys.path += paths
         sys.path_importer_cache.update(dict.fromkeys(paths))
         if spec.version_1 is None:

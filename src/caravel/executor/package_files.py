@@ -1,5 +1,6 @@
 """Gives the local packages of an environment their data files and their metadata."""
 
+import contextlib
 import os
 import re
 import zlib
@@ -10,7 +11,11 @@ from typing import Any
 from caravel.executor.scratch_directories import scratch_directories
 from caravel.protocol.code_limits import MAX_PACKAGE_DATA_FILE_COUNT, MAX_PACKAGE_DATA_SIZE
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.modules.stored_environment import EnvironmentSpec, PackageData
+from caravel.serialization.modules.stored_environment import (
+    EnvironmentSpec,
+    PackageData,
+    ShippedModule,
+)
 from caravel.serialization.output_stability import output_stability
 
 
@@ -58,6 +63,42 @@ def _write_package(package: PackageData, spec: EnvironmentSpec) -> bytes:
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(data)
     return os.fsencode(directory)
+
+
+def copy_missing_modules(spec: EnvironmentSpec, copies: dict[bytes, bytes]) -> list[str]:
+    """Return the directories in which a spawned process finds the modules that this worker lacks.
+
+    `copies` is the result of `map_package_directories`.
+    """
+    package_names = {
+        name.partition(".")[0]
+        for name, module in spec.modules.items()
+        if module.file_path is not None and not os.access(module.file_path, os.F_OK)
+    }
+    if not package_names:
+        return []
+    with contextlib.suppress(OSError):  # Few tasks spawn a process, so a full disk fails no other.
+        directory = Path(scratch_directories.create_directory())
+        for name, module in sorted(spec.modules.items()):  # A package precedes its modules.
+            if name.partition(".")[0] in package_names:
+                _copy_module(directory.joinpath(*name.split(".")), module, copies)
+        return [str(directory)]
+    return []
+
+
+def _copy_module(stem: Path, module: ShippedModule, copies: dict[bytes, bytes]) -> None:
+    stem.parent.mkdir(parents=True, exist_ok=True)
+    if module.file_path is None:
+        stem.mkdir(exist_ok=True)
+        return
+    path = stem.with_suffix(".py")
+    if module.search_paths is not None:
+        path = stem / "__init__.py"
+        if (copy := copies.get(os.path.dirname(module.file_path))) and not stem.exists():
+            stem.symlink_to(os.fsdecode(copy))  # It has the package's data files too.
+        stem.mkdir(exist_ok=True)
+    if not path.exists():
+        path.write_bytes(zlib.decompress(module.compressed_source))
 
 
 def iterate_distributions(distributions: list[dict[str, str]], name: str | None) -> Iterator[Any]:

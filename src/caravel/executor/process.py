@@ -58,6 +58,7 @@ from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.purity import PurityProof
 from caravel.serialization.values import deserialize_value, serialize_output
+from caravel.task_hooks import task_hooks
 
 # For longer tasks, a purity proof would cost more than the resets that it saves.
 _MAX_SHORT_DURATION_S = 0.001
@@ -191,6 +192,8 @@ class Executor:
     def _clean_up_task(
         self, task: ExecuteTask, reply: TaskSucceeded | TaskFailed
     ) -> TaskSucceeded | TaskFailed:
+        if task_hooks.needs_checkpoint and type(reply) is TaskSucceeded:
+            reply.needs_checkpoint = True
         invalidate_listings()  # The next task may read what another executor has written.
         is_restored = self._process_state.restore_state()
         reply = self._check_leaks(reply)

@@ -7,7 +7,7 @@ from os import PathLike, getpid, urandom
 from caravel.executor.channel import WorkerChannel
 from caravel.executor.scratch_directories import scratch_directories
 from caravel.protocol.executor_messages import ConfirmRun, ExecuteTask, ReleaseSlot
-from caravel.task_hooks import task_hooks
+from caravel.task_hooks import request_confirmation, task_hooks
 
 
 class TaskRequests:
@@ -21,6 +21,7 @@ class TaskRequests:
     def start_task(self, pid: int, task: ExecuteTask) -> None:
         self._pid, self._task = pid, task
         task_hooks.confirm_run, task_hooks.release_slot = self._confirm_run, self._release_slot
+        task_hooks.needs_checkpoint = False
         task_hooks.get_execution_name = self._get_execution_name
         task_hooks.track_directory = self._track_directory
 
@@ -43,7 +44,9 @@ class TaskRequests:
         return f"{task.run_id}_{task.task_index}-{self._executor_name}"
 
     def _confirm_run(self) -> None:
-        if self._pid == getpid():  # A fork has no channel.
+        if self._pid != getpid():  # A fork has no channel.
+            request_confirmation()
+        else:
             with self._lock:
                 if self._pid is not None:
                     self._channel.send_reply(ConfirmRun())

@@ -31,12 +31,13 @@ from caravel.graph.dask_runtime import run_steps
 from caravel.graph.dask_shuffles import replace_disk_shuffles
 from caravel.graph.dask_steps import LocalStepError, Register, SideEffects, StepBuilder
 from caravel.graph.dask_targets import add_target_check
-from caravel.graph.dask_updates import separate_updated_reads
+from caravel.graph.dask_updates import UpdatedReads, separate_updated_reads
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
 from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_NAME_LENGTH
+from caravel.serialization.arguments.pickler import SharedValue
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -73,14 +74,14 @@ def compile_dask_graph(
     side_effects, has_client = SideEffects(), arrange_nodes is None
 
     def convert_graph(
-        source: Graph, steps: ClientSteps | None, checkpoint_keys: Iterable[Hashable] = ()
+        source: Graph, steps: ClientSteps | None, reads: UpdatedReads
     ) -> tuple[Any, ClientSteps | None]:
         run_keys = steps.input_keys if steps else keys
         overrides_by_key = options_by_key | {
-            key: options_by_key.get(key, {}) | {"checkpoint": True} for key in checkpoint_keys
+            key: options_by_key.get(key, {}) | {"checkpoint": True} for key in reads.checkpoint_keys
         }
         converter = _GraphConverter(
-            source, flatten_keys(run_keys), task_options, overrides_by_key, side_effects
+            source, flatten_keys(run_keys), task_options, overrides_by_key, side_effects, reads
         )
         converter.add_marker_removal(flatten_keys(run_keys))
         if not side_effects.has_target_check:
@@ -94,19 +95,21 @@ def compile_dask_graph(
             if concatenates_in_client:
                 steps = extract_concatenations(dsk, graph, output_keys)
             with contextlib.suppress(LocalStepError):
-                conversion = convert_graph(graph, steps)
+                conversion = convert_graph(graph, steps, UpdatedReads())
                 if not side_effects.has_writes:
                     return conversion
         side_effects = SideEffects()
         editor, classifier = GraphEditor(graph, output_keys), OperandClassifier(tests_pickling)
         editor.inline_calls(lambda x: classifier.get_kind(x) is not None or is_writer_operand(x))
         replace_disk_shuffles(editor, classifier)
-        checkpoint_keys = separate_updated_reads(editor, classifier)
-        checkpoint_keys |= add_marker_barriers(editor, classifier, side_effects.markers, has_client)
+        reads = separate_updated_reads(editor, classifier)
+        reads.checkpoint_keys |= add_marker_barriers(
+            editor, classifier, side_effects.markers, has_client
+        )
         side_effects.has_target_check = not has_client and add_target_check(editor, classifier)
         steps = extract_client_steps(editor, output_keys, classifier, has_client)
         source = editor.build_graph(steps.input_keys if steps else output_keys)
-        return convert_graph(source, steps, checkpoint_keys)
+        return convert_graph(source, steps, reads)
 
     def compile_graph(tests_pickling: bool) -> CompiledDaskGraph:
         outputs, steps = split_graph(tests_pickling)
@@ -157,7 +160,10 @@ class _GraphConverter:
         options: TaskOptions,
         options_by_key: Mapping[Hashable, dict[str, Any]],
         side_effects: SideEffects,
+        reads: UpdatedReads,
     ) -> None:
+        self._monitored_keys = reads.monitored_keys
+        self._written = SharedValue(reads.written)
         self._side_effects = side_effects
         self._graph = graph
         self._options = options
@@ -213,6 +219,7 @@ class _GraphConverter:
             is_only_reader
             and input_keys[0] in self._chains
             and get_options(key, {}) == get_options(input_keys[0], {})
+            and (key in self._monitored_keys or input_keys[0] not in self._monitored_keys)
         ):
             chain = self._chains.pop(input_keys[0])
             inputs = {input_keys[0]: chain.result}
@@ -242,6 +249,8 @@ class _GraphConverter:
             if (task_key := tuple(overrides.items())) not in self._tasks:
                 self._tasks[task_key] = Task(run_steps, self._options.apply_overrides(overrides))
             chain = self._chains.pop(key)
-            arguments = chain.builder.finish_steps(chain.result), chain.input_nodes
+            arguments: tuple[Any, ...] = chain.builder.finish_steps(chain.result), chain.input_nodes
+            if key in self._monitored_keys:
+                arguments += (self._written,)
             self._nodes[key] = Node(self._tasks[task_key], arguments, (), key)
         return self._nodes[key]

@@ -24,6 +24,7 @@ from caravel.graph.dask_operands import (
     find_file_write,
     is_fsspec_file,
 )
+from caravel.graph.dask_partial_writes import store_zarr_chunk
 from caravel.graph.dask_runtime import is_process_local_store
 from caravel.graph.dask_zarr import (
     ZarrWrites,
@@ -265,4 +266,4 @@ def _store_in_client(
     if regions and is_unlocked_zarr_write(target, lock := kwargs.get("lock")) and not lock:
         check_zarr_write(target, args[0], kwargs.get("region"), regions)
     with _zarr_lock if is_zarr_array(target) else contextlib.nullcontext():
-        return store(chunk, target, *args, **kwargs)
+        return store_zarr_chunk(store, chunk, target, *args, **kwargs)

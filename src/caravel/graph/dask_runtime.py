@@ -12,6 +12,8 @@ from typing import Any
 
 from caravel.graph.dask_iterators import materialize_iterators
 from caravel.graph.dask_locations import is_zarr_array, locate_array
+from caravel.graph.dask_partial_writes import store_zarr_chunk
+from caravel.graph.dask_read_monitor import WrittenLocations, monitor_reads
 from caravel.graph.dask_zarr import (
     check_zarr_write,
     is_process_local_lock,
@@ -35,11 +37,11 @@ class ProcessLocalTargetError(GraphError):
     """A task of `dask.array.store` found that only the client can write to its target."""
 
 
-def run_steps(steps: list[Step], inputs: list[Any]) -> Any:
-    """Return the result of the last of `steps`."""
+def run_steps(steps: list[Step], inputs: list[Any], written: WrittenLocations | None = None) -> Any:
+    """Return the result of the last of `steps`. It is checkpointed if they read from `written`."""
     if running_task.run_id is None:
         return _evaluate_steps(steps, inputs)
-    with warnings.catch_warnings():
+    with warnings.catch_warnings(), monitor_reads(written) if written else contextlib.nullcontext():
         warnings.showwarning = _log_warning
         return _evaluate_steps(steps, inputs)
 
@@ -107,7 +109,7 @@ def store_chunk(
     if regions and is_unlocked_zarr_write(target, kwargs.get("lock")):
         check_zarr_write(target, args[0], kwargs.get("region"), regions)
     if is_zarr_array(target):
-        return store(chunk, target, *args, **kwargs)
+        return store_zarr_chunk(store, chunk, target, *args, **kwargs)
     initial_state, initial_globals = _serialize_state(target), _serialize_method_globals(target)
     result = store(chunk, target, *args, **kwargs)
     if _serialize_method_globals(target) != initial_globals:

@@ -1,12 +1,15 @@
 """Finds the Dask tasks that read what their own graph writes.
 
 A repeat of such a read could see the new data, and apply an update twice. So it is checkpointed.
+What the user's functions read is also monitored while they run.
 """
 
 import collections
+import dataclasses
 import functools
 import gc
 import os
+import sys
 import types
 from collections.abc import Hashable, Iterator
 from typing import Any
@@ -24,14 +27,21 @@ from caravel.graph.dask_locations import (
     locate_store,
 )
 from caravel.graph.dask_operands import OperandClassifier, OperandKind, find_file_write
+from caravel.graph.dask_read_monitor import WrittenLocations
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import get_package_name
 from caravel.serialization.context.user_code import is_user_file
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 
 _MAX_SEARCHED_OBJECT_COUNT = 2000  # For each operand.
 _MAX_PATH_LENGTH = 4096
 _SKIPPED_TYPES = NUMBER_TYPES | {bytes, slice, types.ModuleType, types.CodeType}
 _SKIPPED_PACKAGE_NAMES = frozenset({"logging", "numpy", "pandas"})
+# Their functions read only the arrays and paths that they are passed.
+_LIBRARY_NAMES = frozenset(
+    {"builtins", "caravel", "cytoolz", "dask", "fsspec", "numpy", "pandas", "pyarrow", "scipy"}
+    | {"rasterio", "rioxarray", "toolz", "xarray", "zarr", *sys.stdlib_module_names}
+)
 
 
 def iterate_parts(operand: object) -> Iterator[Any]:
@@ -53,8 +63,15 @@ def _list_children(value: Any) -> list[Any]:
     if cls is types.FunctionType:
         if not is_user_file(value.__code__.co_filename):
             return list(value.__closure__ or ())
-        values = map(value.__globals__.get, _list_names(value.__code__))
-        return [*values, value.__closure__, value.__defaults__, value.__kwdefaults__]
+        names = _list_names(value.__code__)
+        values = [*map(value.__globals__.get, names), *gc.get_referents(*value.__closure__ or ())]
+        for item in values:  # This also visits the submodules that it appends.
+            if type(item) is types.ModuleType and get_module_kind(item.__name__) in USER_KINDS:
+                seen_ids = set(map(id, values))
+                values += [x for x in map(vars(item).get, names) if id(x) not in seen_ids]
+        return [*values, value.__defaults__, value.__kwdefaults__, *_list_strings(value.__code__)]
+    if issubclass(cls, type) and get_module_kind(value.__module__) in USER_KINDS:
+        return [*vars(value).values(), *value.__bases__]
     if is_instance(value, "pyarrow.dataset", "FileFragment"):
         return [value.path]
     is_leaf = issubclass(cls, str | type | os.PathLike | GraphNode) or is_zarr_array(value)
@@ -79,9 +96,25 @@ def _list_names(code: types.CodeType) -> list[str]:
     return [*code.co_names, *(name for item in inner_codes for name in _list_names(item))]
 
 
+def _list_strings(code: types.CodeType) -> list[Any]:
+    inner_codes = [item for item in code.co_consts if type(item) is types.CodeType]
+    constants = [item for item in code.co_consts if type(item) in (str, tuple, frozenset)]
+    return [*constants, *(text for item in inner_codes for text in _list_strings(item))]
+
+
+@dataclasses.dataclass
+class UpdatedReads:
+    checkpoint_keys: set[Hashable] = dataclasses.field(default_factory=set)
+    # The tasks before a write that may read `written`. None is fused with a write.
+    monitored_keys: set[Hashable] = dataclasses.field(default_factory=set)
+    written: WrittenLocations | None = None
+
+
 class _WrittenData:
     def __init__(self) -> None:
         self.trees: set[Location] = set()  # Files, and directories with all their contents.
+        self.files: set[Location] = set()  # Those of `trees` that have local data, but no array.
+        self.arrays: set[Location] = set()
         self.store_roots: set[Location | None] = set()
         self.target_ids: set[int] = set()
         self.has_unknown_array = False
@@ -97,8 +130,18 @@ class _WrittenData:
             for array in filter(is_zarr_array, iterate_parts(target)):
                 if location := locate_array(array):
                     self.trees.add(location)
+                    self.arrays.add(location)
                     self.store_roots.add(locate_store(array.store))
                     self.store_roots.update(_iterate_groups(location))
+
+    def add_file(self, location: Location | None) -> None:
+        if location is not None and location not in self.trees:
+            self.trees.add(location)
+            path = location.path
+            if location.is_local and (
+                os.listdir(path) if os.path.isdir(path) else os.path.exists(path)
+            ):
+                self.files.add(location)
 
     def is_in_operand(self, operand: object) -> bool:
         if type(operand) in _SKIPPED_TYPES:
@@ -151,8 +194,8 @@ class _WrittenData:
         return False
 
 
-def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -> set[Hashable]:
-    """Give each read of written data a task of its own, and return the keys of those tasks.
+def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -> UpdatedReads:
+    """Give each read of written data a task of its own.
 
     Each write must already have its own key.
     """
@@ -165,12 +208,12 @@ def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -
             if isinstance(target, GraphNode):
                 target_keys.add(editor.find_argument_key(entry.args[1]))
         elif write := find_file_write(*editor.resolve_call(entry)):
-            written.trees.update(filter(None, [write.location]))
+            written.add_file(write.location)
         else:
             continue
         write_keys.add(key)
     if not write_keys:
-        return set()
+        return UpdatedReads()
     editor.inline_calls(written.has_array, write_keys)
     read_keys = {
         key
@@ -200,4 +243,36 @@ def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -
             if input_keys or reads_target or any(map(written.is_in_operand, operands)):
                 derived_keys.add(key)
     editor.keep_keys(read_keys)
-    return read_keys
+    if not (written.arrays or written.has_unknown_array or written.files):
+        return UpdatedReads(read_keys)
+    arrays, files = frozenset(written.arrays), frozenset(written.files)
+    locations = WrittenLocations(arrays, written.has_unknown_array, files)
+    return UpdatedReads(read_keys, _separate_user_code(editor, write_keys), locations)
+
+
+def _separate_user_code(editor: GraphEditor, write_keys: set[Any]) -> set[Hashable]:
+    """Return the ancestors of writes that call the user's code, or take a value from it."""
+    operands: dict[int, tuple[bool, object]] = {}
+
+    def has_user_code(operand: object) -> bool:
+        if type(operand) in _SKIPPED_TYPES:
+            return False
+        if id(operand) not in operands:
+            operands[id(operand)] = any(map(_is_user_code, iterate_parts(operand))), operand
+        return operands[id(operand)][0]
+
+    keys: set[Hashable] = set()
+    for key, entry in select_ancestors(editor.entries, write_keys).items():
+        input_keys = keys.intersection(map(editor.resolve_key, entry.dependencies))
+        if key in write_keys:
+            editor.keep_keys(input_keys)
+        elif isinstance(entry, Task) and (
+            input_keys or any(map(has_user_code, editor.iterate_operands(entry)))
+        ):
+            keys.add(key)
+    return keys
+
+
+def _is_user_code(value: Any) -> bool:
+    owner = value if type(value) is types.FunctionType or isinstance(value, type) else type(value)
+    return str(owner.__module__).partition(".")[0] not in _LIBRARY_NAMES

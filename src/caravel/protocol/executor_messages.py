@@ -103,6 +103,7 @@ class TaskSucceeded(Message):
     is_stable: bool = True  # A deterministic function would give these bytes in any executor.
     drawn_mask: int = 0  # See `TaskOutput`.
     has_globals: bool = False  # See `TaskOutput`.
+    needs_checkpoint: bool = False  # The task has read data that its successors overwrite.
 
 
 class ExecutorChanged(Message):

@@ -3,13 +3,13 @@
 # case: K16 known-issue: K16
 # case: K19 known-issue: K19
 # case: K29 known-issue: K29
-# case: N50 known-issue: N50
-# case: N50_base_in_setup known-issue: N50
+# case: N50
+# case: N50_base_in_setup
 # case: N58 known-issue: N58
 # case: N61 known-issue: N61
 # case: N77
 # case: N80
-# case: N101 known-issue: N101
+# case: N101
 """The remaining forms of partly fixed bugs, in which a task differs from the direct call.
 
 With --control, each program uses a form that is fixed, or data that is not shared.

@@ -1,4 +1,4 @@
-# case: atomic
+# case: atomic fork subprocess
 # case: direct append known-issue: K8
 # marks: slow intermittent
 """K8: an execution on a paused worker resumes after its run has completed, and changes its file.
@@ -6,8 +6,10 @@
 With --control, the worker is killed instead of paused.
 """
 
+import multiprocessing
 import os
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -16,13 +18,35 @@ from _support import IS_CONTROL, TIMEOUT_S, exit_with_verdict, list_nodes, start
 
 import caravel
 
+ATOMIC_MODES = "atomic", "fork", "subprocess"
+CHILD_SOURCE = """
+import os, pathlib, sys, time, caravel
+pathlib.Path(f"{sys.argv[1]}.{os.getpid()}.pid").touch()
+time.sleep(2)
+with caravel.write_atomically(sys.argv[1]) as temporary_path:
+    temporary_path.write_text(sys.argv[2])
+"""
+
 
 @caravel.task
+def run_writer(directory, mode, text):
+    if mode == "subprocess":
+        subprocess.run(
+            [sys.executable, "-c", CHILD_SOURCE, Path(directory, mode), text], check=True
+        )
+    elif mode == "fork":
+        context = multiprocessing.get_context("fork")
+        (process := context.Process(target=write_map, args=(directory, mode, text))).start()
+        process.join()
+    else:
+        write_map(directory, mode, text)
+
+
 def write_map(directory, mode, text):
     Path(directory, f"{mode}.{os.getpid()}.pid").touch()
     time.sleep(2)  # The computation.
     path = Path(directory, mode)
-    if mode == "atomic":
+    if mode in ATOMIC_MODES:
         with caravel.write_atomically(path) as temporary_path:
             Path(temporary_path).write_text(text)
         return
@@ -34,7 +58,7 @@ def write_map(directory, mode, text):
 
 MODES = [name for name in sys.argv[1:] if name[0] != "-"] or ["direct", "atomic", "append"]
 with start_cluster(slots=3) as (cluster, directory), cluster.connect() as client:
-    run = client.submit([write_map.bind(str(directory), mode, "monday") for mode in MODES])
+    run = client.submit([run_writer.bind(str(directory), mode, "monday") for mode in MODES])
     assert wait_until(lambda: len(list(directory.glob("*.pid"))) == len(MODES))
     pids = [int(path.suffixes[0][1:]) for path in directory.glob("*.pid")]
     pids.append(list_nodes(cluster, "worker")[0].pid)
@@ -43,7 +67,10 @@ with start_cluster(slots=3) as (cluster, directory), cluster.connect() as client
     try:
         cluster.add_worker(slots=3)
         run.result(TIMEOUT_S)
-        client.submit(write_map.bind(str(directory), "atomic", "tuesday")).result(TIMEOUT_S)
+        modes = [mode for mode in MODES if mode in ATOMIC_MODES]
+        client.submit([run_writer.bind(str(directory), x, "tuesday") for x in modes]).result(
+            TIMEOUT_S
+        )
         expected = {mode: (directory / mode).read_text() for mode in MODES}
     finally:
         for pid in [] if IS_CONTROL else pids:

@@ -1,9 +1,12 @@
-# known-issue: K42 K58
+# case: K42 known-issue: K42
+# case: K58
 # requires: root
 """K42 and K58: runs fail on a worker that lacks a mount, or the client's files.
 
 With --control, that worker sees the same files as the client. Needs `unshare -rm`.
 """
+
+import sys
 
 from _support import IS_CONTROL, exit_with_lines, list_nodes, run_program, start_cluster, stop_node
 from _worker import start_worker
@@ -37,7 +40,9 @@ with start_cluster(slots=1) as (cluster, directory):
     (mount := directory / "mount").mkdir()
     (mount / "bands.py").write_text("def scale_band(value):\n    return 2 * value\n")
     with start_worker(cluster, directory / "worker", None if IS_CONTROL else mount):
-        lines = run_program(cluster, directory, MOUNT_PROGRAM.format(mount=str(mount)))
-        stop_node(cluster, list_nodes(cluster, "worker")[0])
-        lines += run_program(cluster, mount, SPAWN_PROGRAM)
+        if "K58" in sys.argv:
+            stop_node(cluster, list_nodes(cluster, "worker")[0])
+            lines = run_program(cluster, mount, SPAWN_PROGRAM)
+        else:
+            lines = run_program(cluster, directory, MOUNT_PROGRAM.format(mount=str(mount)))
 exit_with_lines(lines)

@@ -22,6 +22,8 @@ from caravel.worker.data.disk_threads import DiskThreads
 
 logger = logging.getLogger(__name__)
 
+PROBE_INTERVAL_S = 5.0
+
 _Result = TypeVar("_Result")
 
 
@@ -91,6 +93,22 @@ class SpillDirectory:
 
         read = functools.partial(file.read_range, offset, size)
         _add_result_callback(self.run_in_thread(read, file, size), report_result)
+
+    async def wait_for_hang(self) -> TimeoutError:
+        """Probe the disk until it hangs. A blocked executor cannot report that itself."""
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            file = self.allocate_file(1)
+            assert file.path is not None
+            try:
+                write = functools.partial(self._write_file, file.path, file.size, b"\0")
+                await self.run_in_thread(write, file)
+            except TimeoutError as error:
+                return error
+            except OSError:  # A full disk still answers.
+                pass
+            finally:
+                file.release()
 
     def build_error(self, size: int, error: OSError) -> StorageFullError:
         return StorageFullError(

@@ -20,6 +20,7 @@ from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.limits import MIN_EXECUTOR_SIZE
 from caravel.transport.framing import FrameDecoder, FrameError
 from caravel.worker.execution.batch_channel import BatchChannel
+from caravel.worker.execution.child_confirmations import ChildConfirmations
 from caravel.worker.execution.fork_deadlocks import ForkDeadlockDetector
 from caravel.worker.execution.task_log import TaskLog
 
@@ -34,6 +35,7 @@ class ExecutorConnection(asyncio.Protocol):
     key: ExecutorKey
     on_reply: Callable[["ExecutorConnection", ExecutorReply], None]
     on_close: Callable[["ExecutorConnection"], None]
+    child_confirmations: ChildConfirmations | None = None
 
     def __init__(
         self,
@@ -107,6 +109,8 @@ class ExecutorConnection(asyncio.Protocol):
         self.kill()
         self.log.close()
         self.batch_channel.close()
+        if self.child_confirmations is not None:
+            self.child_confirmations.close()
         if self._transport is not None:
             self._transport.abort()
 

@@ -38,6 +38,7 @@ from caravel.protocol.limits import (
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import TaskFailure, TaskSpec
 from caravel.transport.framing import FrameError
+from caravel.worker.execution.child_confirmations import ChildConfirmations
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.executions import Execution, ExecutionListener, build_executor_key
 from caravel.worker.execution.executor_connection import ExecutorConnection, ExecutorKey
@@ -339,6 +340,8 @@ class ExecutorPool(Generic[ExecutionT]):
         execution = self._executions.pop(executor, None)
         if execution is not None:
             execution.executor = None
+            if executor.child_confirmations is not None:
+                executor.child_confirmations.release_requests()
             if execution.timer is not None:
                 execution.timer.cancel()
                 execution.timer = None
@@ -383,8 +386,20 @@ class ExecutorPool(Generic[ExecutionT]):
     def _handle_spawn(self, executor: ExecutorConnection) -> None:
         executor.on_reply = self._handle_reply
         executor.on_close = self._handle_close
+        on_request = functools.partial(self._confirm_child, executor)
+        executor.child_confirmations = ChildConfirmations(executor.pid, on_request)
         self._started_executor_count += 1
         self._monitor.start()
+
+    def _confirm_child(
+        self, executor: ExecutorConnection, on_confirmed: Callable[[], None]
+    ) -> None:
+        if executor in self._batches:
+            self._end_batch(executor)
+        if execution := self._executions.get(executor):
+            self._listener.confirm_run(execution, on_confirmed)
+        else:
+            on_confirmed()
 
     def _handle_pause(self, executor: ExecutorConnection) -> None:
         if executor in self._batches:

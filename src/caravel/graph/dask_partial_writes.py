@@ -1,0 +1,106 @@
+"""Writes a part of a Zarr chunk without losing another process's write to the rest of it.
+
+Zarr reads the chunk, changes it and writes it back. Here the last step is a compare-and-swap, so no
+writer holds a lock while it is paused. This module does not import Dask.
+"""
+
+import contextlib
+import importlib
+import os
+from collections.abc import Callable, Iterator, MutableMapping
+from pathlib import Path
+from typing import Any
+
+from caravel import staged_writes
+from caravel.graph.dask_locations import is_zarr_array
+from caravel.graph.dask_zarr import is_partial_write
+
+_MAX_ATTEMPT_COUNT = 10_000
+
+
+def store_zarr_chunk(
+    store: Callable[..., Any], chunk: Any, target: Any, /, *args: Any, **kwargs: Any
+) -> Any:
+    """Call Dask's `store` function. The first of `args` is the index."""
+    if not _has_local_store(target) or _covers_whole_chunks(target, args[0], kwargs.get("region")):
+        return store(chunk, target, *args, **kwargs)
+    zarr, array = importlib.import_module("zarr"), target._async_array
+    config = array.config if hasattr(array, "config") else array._config
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        files = _ChunkFiles(Path(target.store.root))
+        store_path = zarr.storage.StorePath(zarr.storage.MemoryStore(files), target.path)
+        store(chunk, zarr.Array(type(array)(target.metadata, store_path, config)), *args, **kwargs)
+        if not files.has_conflict:
+            return store(None, target, *args, **kwargs)  # It only builds the result.
+    raise OSError(
+        f"other processes have changed a chunk of {target!r} in each of "
+        f"attempt_count={_MAX_ATTEMPT_COUNT} attempts to write a part of it"
+    )
+
+
+def _covers_whole_chunks(target: Any, index: Any, region: Any) -> bool:
+    with contextlib.suppress(TypeError):  # The region has a list of indices.
+        return not is_partial_write(target, index, region)
+    return False
+
+
+def _has_local_store(target: Any) -> bool:
+    """A subclass of the array or of its store may write in its own way."""
+    if not is_zarr_array(target):
+        return False
+    zarr = importlib.import_module("zarr")
+    is_local = type(target.store) is getattr(zarr.storage, "LocalStore", None)
+    return is_local and type(target) is zarr.Array and not target.read_only
+
+
+class _ChunkFiles(MutableMapping[str, Any]):
+    """A key that has been read is written only if its file still has those bytes."""
+
+    def __init__(self, root: Path) -> None:
+        self.has_conflict = False
+        self._root = root
+        self._read_data: dict[str, bytes | None] = {}
+
+    def __getitem__(self, key: str) -> Any:
+        if key not in self._read_data:
+            self._read_data[key] = _read_file(self._root / key)
+        if (data := self._read_data[key]) is None:
+            raise KeyError(key)
+        prototype = importlib.import_module("zarr.core.buffer").default_buffer_prototype()
+        return prototype.buffer.from_bytes(data)
+
+    def __setitem__(self, key: str, value: Any) -> None:
+        self._swap_file(key, value.to_bytes())
+
+    def __delitem__(self, key: str) -> None:
+        self._swap_file(key, None)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._read_data)
+
+    def __len__(self) -> int:
+        return len(self._read_data)
+
+    def _swap_file(self, key: str, data: bytes | None) -> None:
+        (path := self._root / key).parent.mkdir(parents=True, exist_ok=True)
+        with staged_writes.create_write_directory(path) as directory:
+            (directory / path.name).write_bytes(data or b"")
+            commit_directory = staged_writes.create_commit_directory(directory)
+            staged_path = commit_directory / staged_writes.MAIN_FILE_NAME
+            try:
+                os.replace(directory / path.name, staged_path)
+                staged_writes.revoke_other_commits(commit_directory, path.name)
+                if key in self._read_data and _read_file(path) != self._read_data[key]:
+                    self.has_conflict = True
+                elif data is not None:
+                    os.replace(staged_path, path)
+                elif path.exists():
+                    os.replace(path, commit_directory / "removed")
+            except FileNotFoundError:  # Another writer has revoked the commit.
+                self.has_conflict = True
+
+
+def _read_file(path: Path) -> bytes | None:
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes()
+    return None
