@@ -44,8 +44,14 @@ from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeRefe
 from caravel.serialization.set_layout import reduce_ordered_set
 from caravel.serialization.set_order import SetSorter, sort_large_set
 from caravel.serialization.shared_state import shared_state
-from caravel.serialization.task_classes import fill_class_constant, load_class_constant
+from caravel.serialization.task_classes import (
+    fill_class_constant,
+    load_class_constant,
+    load_enum_value,
+    select_enum_value,
+)
 from caravel.serialization.task_state.buffers import is_buffer_type
+from caravel.serialization.task_state.sentinels import loaded_sentinels
 from caravel.serialization.task_state.state_reducers import collect_attributes
 from caravel.serialization.tensors import HookFilter, TensorReducer, is_torch_type
 
@@ -181,6 +187,7 @@ class _Aliases(NamedTuple):
     table: Any  # An `AliasTable` or None.
     storage_keys: frozenset[int]
     storage_holder: object  # Keeps those keys in use.
+    enum_values: dict[int, tuple[str, str]]  # By `id`, the token of the class and a member's name.
 
     def find_reduction(self, array: object) -> Any:
         return self.table and self.table.find_reduction(array)
@@ -198,6 +205,7 @@ class ValuePickler(CanonicalPickler):
         self.buffer_objects: dict[int, object] = {}  # By `id`, those of `is_buffer_type`.
         self._first_collections: dict[Hashable, _LargeCollection | None] = {}
         self._class_tokens: dict[type, str] = {}
+        self._enum_values: dict[int, tuple[str, str]] = {}
         self._unused_tokens: dict[str, Iterator[str]] = {}
         self.arrays: list[Any] = []  # Those that it has pickled.
         self.pandas_objects: list[object] = []
@@ -224,7 +232,8 @@ class ValuePickler(CanonicalPickler):
 
             table = AliasTable(self.arrays, self.pandas_objects, buffers=buffers) or None
         keys = frozenset(tensor_reducer.list_overlapping_keys() if tensor_reducer else ())
-        return _Aliases(table, keys, tensor_reducer) if table or keys else None
+        values = self._enum_values
+        return _Aliases(table, keys, tensor_reducer, values) if table or keys or values else None
 
     def persistent_id(self, value: Any) -> object:
         value_type = type(value)
@@ -276,9 +285,14 @@ class ValuePickler(CanonicalPickler):
     def has_pickled_dict(self, mapping: object) -> bool:
         return id(mapping) in self._encoder.pickled_ids
 
-    def _reduce_class_constant(self, value: object) -> Any:
+    def _reduce_class_constant(self, value: Any) -> Any:
         """The values that share a class must share its constants, such as `Tile.EMPTY`."""
         cls = type(value)
+        if self.aliases and (key := self.aliases.enum_values.get(id(value))):
+            return self._reduce_enum_value(value, *key)
+        is_member = issubclass(cls, enum.Enum) and (self.references is None or self.linker)
+        if is_member and _has_identity_hash(value._value_):  # A copy of that value selects none.
+            return getattr, (cls, value._name_)
         is_local = "<locals>" in cls.__qualname__ and not get_copied_class_token(cls)
         if not (is_local or (loaded_class_tokens and cls in loaded_class_tokens)):
             return NotImplemented
@@ -288,7 +302,28 @@ class ValuePickler(CanonicalPickler):
         state = collect_attributes(value)
         return load_class_constant, (cls, name), state, None, None, fill_class_constant
 
+    def _reduce_enum_value(self, value: Any, token: str, name: str) -> Any:
+        if self.linker and (link := self.linker.reduce_constant(value)) is not NotImplemented:
+            return link
+        if has_plain_instances(cls := type(value)):
+            state = collect_attributes(value)
+            return load_enum_value, (token, name, cls), state, None, None, fill_class_constant
+        if cls is not functools.partial:  # Another reduction may refer to `value` itself.
+            return NotImplemented
+        return select_enum_value, (token, name, Reduction(*value.__reduce__()))
+
     def _assign_class_token(self, cls: type) -> str | None:
+        token = self._compute_class_token(cls)
+        if token and issubclass(cls, enum.Enum) and self.references is None:
+            for name, member in cls.__members__.items():
+                if (
+                    _has_identity_hash(member._value_)
+                    and id(member._value_) not in loaded_sentinels
+                ):
+                    self._enum_values[id(member._value_)] = token, name
+        return token
+
+    def _compute_class_token(self, cls: type) -> str | None:
         if token := self._class_tokens.get(cls):
             return token
         if cls not in loaded_class_tokens and _has_identity_constants(cls):
@@ -342,16 +377,15 @@ def compute_class_digest(cls: type) -> str:
 
 def _has_identity_constants(cls: type) -> bool:
     """Return whether a copy of an instance could not equal the constant of a shared `cls`."""
-    if issubclass(cls, enum.Enum):
-        constants = [member._value_ for member in cls.__members__.values()]
-    else:
-        is_linked = "<locals>" in cls.__qualname__ and has_plain_instances(cls)
-        constants = [item for item in vars(cls).values() if type(item) is cls and not is_linked]
+    if issubclass(cls, enum.Enum) or ("<locals>" in cls.__qualname__ and has_plain_instances(cls)):
+        return False
+    return any(type(item) is cls and _has_identity_hash(item) for item in vars(cls).values())
+
+
+def _has_identity_hash(value: object) -> bool:
     identity_hash: object = object.__hash__
-    return any(
-        item is not None and not isinstance(item, type) and type(item).__hash__ is identity_hash
-        for item in constants
-    )
+    is_named = value is None or isinstance(value, type)
+    return not is_named and type(value).__hash__ is identity_hash
 
 
 def _wrap_buffer(data: memoryview) -> object:

@@ -23,6 +23,7 @@ from caravel.serialization.modules.locations import (
     ModuleKind,
     get_module_kind,
 )
+from caravel.serialization.native_callables import NATIVE_CALLABLE_REDUCERS
 from caravel.serialization.storage_objects import STORAGE_REDUCERS, reduce_file_manager_without_id
 
 # By type name, the objects of which each process has its own. `from random import random` and
@@ -219,6 +220,7 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
 REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
     **dict.fromkeys(_PROCESS_SINGLETONS, _reduce_process_singleton),
     **GEOMETRY_REDUCERS,
+    **NATIVE_CALLABLE_REDUCERS,
     **STORAGE_REDUCERS,
     **ANNOTATION_REDUCERS,
 }

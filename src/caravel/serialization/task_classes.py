@@ -18,17 +18,20 @@ _empty_constant_ids: set[int] = set()
 def load_task_class(
     token: str, constructor: Callable[..., type], arguments: tuple[Any, ...]
 ) -> type:
+    if (cls := _find_loaded_class(token)) is None:
+        cls = scope_classes.get({})[token] = constructor(*arguments)
+        loaded_class_tokens[cls] = token
+        _empty_classes.add(cls)
+    return cls
+
+
+def _find_loaded_class(token: str) -> type | None:
     """Return the running function's class, or the scope's. Another function's lacks globals."""
     if active.state is not None and token in active.state.task_classes:
         return active.state.task_classes[token]
     if token in running_task.defined_classes:  # It reads the result of its own submission.
         return running_task.defined_classes[token]
-    classes = scope_classes.get({})
-    if token not in classes:
-        cls = classes[token] = constructor(*arguments)
-        loaded_class_tokens[cls] = token
-        _empty_classes.add(cls)
-    return classes[token]
+    return scope_classes.get({}).get(token)
 
 
 def fill_task_class(cls: type, state: tuple[Callable[[type, Any], object], Any]) -> None:
@@ -43,6 +46,19 @@ def load_class_constant(cls: type, name: str) -> object:
     if cls not in _empty_classes and type(value := vars(cls).get(name)) is cls:
         return value
     _empty_constant_ids.add(id(value := object.__new__(cls)))
+    return value
+
+
+def select_enum_value(token: str, name: str, copy: object) -> object:
+    """Return the value of a member that an earlier value has loaded, or else `copy`."""
+    enum_class: Any = _find_loaded_class(token)
+    return copy if enum_class is None else enum_class[name]._value_
+
+
+def load_enum_value(token: str, name: str, cls: type) -> object:
+    copy: object = object.__new__(cls)
+    if (value := select_enum_value(token, name, copy)) is copy:
+        _empty_constant_ids.add(id(value))
     return value
 
 

@@ -1,7 +1,8 @@
 # case: K21 known-issue: K21
 # case: K24
 # case: K35
-# case: N59 known-issue: N59
+# case: N59
+# case: N59_own_pickle known-issue: N59
 # case: N60
 # case: N69
 # case: N193
@@ -44,9 +45,12 @@ class Settings:
 class ComparableSettings(Settings):
     def __eq__(self, other):
         return vars(self) == vars(other)
-SETTINGS, COMPARABLE_SETTINGS = Settings(), ComparableSettings()
+class StoredSettings(Settings):
+    def __getstate__(self):
+        return {"gain": self.gain}
+SETTINGS, COMPARABLE_SETTINGS, STORED_SETTINGS = Settings(), ComparableSettings(), StoredSettings()
 def get_total_gain():
-    return SETTINGS.gain + COMPARABLE_SETTINGS.gain
+    return SETTINGS.gain + COMPARABLE_SETTINGS.gain + STORED_SETTINGS.gain
 def use_gain(gain):
     SETTINGS.gain = gain
 def set_gain(scene, gain):
@@ -111,6 +115,13 @@ PROGRAMS = {
             return get_total_gain()
         function = change_plain_object if IS_CONTROL else change_comparable_object
         compare_call("N59 imported object with __eq__", client, function)
+    """,
+    "N59_own_pickle": """
+        from calibration import SETTINGS, STORED_SETTINGS, get_total_gain
+        def change_object():
+            (SETTINGS if IS_CONTROL else STORED_SETTINGS).gain = 5
+            return get_total_gain()
+        compare_call("N59 imported object with __getstate__", client, change_object)
     """,
     "N60": """
         import functools, statistics

@@ -2,7 +2,7 @@
 # case: K15 known-issue: K15
 # case: K16 known-issue: K16
 # case: K19 known-issue: K19
-# case: K29 known-issue: K29
+# case: K29
 # case: N50
 # case: N50_base_in_setup
 # case: N58 known-issue: N58

@@ -1,4 +1,5 @@
-# known-issue: K81
+# case: generator_list known-issue: K81
+# case: frompyfunc msgspec
 """K81: programs whose direct call works are refused. Here a refusal counts as a failure.
 
 With --control, each program uses the documented form.

@@ -54,8 +54,7 @@ received_links: dict[ObjectLink, None] = {}  # A task passes them on to the task
 def is_linkable(value: object) -> bool:
     cls: Any = type(value)
     return cls in CONTAINER_TYPES or (
-        cls.__eq__ is object.__eq__
-        and get_module_kind(cls.__module__) is ModuleKind.INSTALLED
+        get_module_kind(cls.__module__) is ModuleKind.INSTALLED
         and not (callable(value) or hasattr(cls, "__get__") or hasattr(cls, "__getattr__"))
         and dict not in cls.__mro__
         and is_plain_class(cls)

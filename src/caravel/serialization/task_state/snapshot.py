@@ -29,6 +29,11 @@ from caravel.serialization.modules.locations import (
     get_namespace,
     get_registered_name,
 )
+from caravel.serialization.native_callables import (
+    NATIVE_CALLABLE_REDUCERS,
+    is_native_callable,
+    list_wrapped_objects,
+)
 from caravel.serialization.pickler import Dependency
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_installed, is_process_singleton
 from caravel.serialization.task_state.buffers import find_memory_owner, get_array_monitor, is_array
@@ -262,6 +267,8 @@ class StateSnapshot(Comparison):
         value_type: Any = type(value)
         if value_type is tuple or value_type is frozenset:
             return list(value)
+        if value_type.__name__ in NATIVE_CALLABLE_REDUCERS and is_native_callable(value):
+            return list_wrapped_objects(value)
         if is_skipped_type(value_type):
             return self._add_partly_mutable_object(value)
         self.mutable_ids.add(id(value))
@@ -397,6 +404,8 @@ def is_skipped_type(cls: type) -> bool:
 def _is_leaf_type(cls: Any) -> bool:
     """Return whether no part of an instance can change."""
     if not is_skipped_type(cls) or cls in _LOCK_TYPES or _is_structured_dtype_class(cls):
+        return False
+    if cls.__name__ in NATIVE_CALLABLE_REDUCERS:
         return False
     if issubclass(cls, type | Dependency | UntrackedState):
         return True
