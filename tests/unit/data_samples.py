@@ -133,7 +133,8 @@ def build_geometry_values():
     geopandas, shapely = pytest.importorskip("geopandas"), pytest.importorskip("shapely")
     shapes = [shapely.Point(1, 2), shapely.box(0, 0, 1, 1)]
     frame = geopandas.GeoDataFrame({"a": [1, 2]}, geometry=shapes, crs=4326)
-    return [shapes, shapes[1].exterior, shapely.set_precision(shapes[0], 1), frame, frame.geometry]
+    gridded_shapes = shapely.set_precision(shapes, 1)
+    return [shapes, shapes[1].exterior, gridded_shapes, frame, geopandas.GeoSeries(gridded_shapes)]
 
 
 def build_raster_values():

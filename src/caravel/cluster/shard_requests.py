@@ -5,7 +5,7 @@ from typing import Any
 from caravel.cluster.inspection import merge_shard_map, run_coroutine
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.client_messages import GetReplicaStatus, ReplicaStatus, RequestBody
-from caravel.protocol.errors import ClusterUnavailableError
+from caravel.protocol.errors import AuthenticationError, ClusterUnavailableError
 from caravel.store.connection import ShardConnection
 
 _REQUEST_TIMEOUT_S = 10.0
@@ -28,15 +28,24 @@ def call_shard(
     return run_coroutine(send_request())
 
 
-def call_every_shard(config: ClusterConfig, *bodies: RequestBody) -> None:
-    """Apply the idempotent `bodies` on each added shard that answers, and raise if one does not."""
+def call_every_shard(
+    config: ClusterConfig, *bodies: RequestBody, revokes_caller: bool = False
+) -> None:
+    """Apply the idempotent `bodies` on each added shard that answers, and raise if one does not.
+
+    With `revokes_caller`, the last body revokes the credential of `config`. Shard 0 is then left
+    out, since a repetition needs it, and a shard that refuses the credential has been changed.
+    """
     unavailable_indices = []
-    for shard_index in range(len(config.build_shard_map().shards)):
+    for shard_index in range(int(revokes_caller), len(config.build_shard_map().shards)):
         try:
             for body in bodies:
                 call_shard(config, shard_index, body)
         except ClusterUnavailableError:
             unavailable_indices.append(shard_index)
+        except AuthenticationError:
+            if not revokes_caller:
+                raise
     if unavailable_indices:
         raise ClusterUnavailableError(
             f"shards {unavailable_indices} did not confirm the change; check them with "

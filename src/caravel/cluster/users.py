@@ -50,8 +50,18 @@ def revoke_credentials(config: ClusterConfig, name_or_id: str) -> list[UserInfo]
         raise ConfigurationError(
             f"no credential has the user name or ID {name_or_id!r}; see `caravel user list`"
         )
-    # In this order, a concurrent `caravel shard add` copies the revocation or is in the shard map.
-    for user in revoked:
-        call_shard(config, 0, PutUser(user))
-    call_every_shard(refresh_shard_map(config), *map(PutUser, revoked))
+    _record_revocations(config, revoked)
     return revoked
+
+
+def _record_revocations(config: ClusterConfig, users: list[UserInfo]) -> None:
+    own_id = config.credentials.principal.credential_id
+    own_requests = [PutUser(user) for user in users if user.credential_id == own_id]
+    other_requests = [PutUser(user) for user in users if user.credential_id != own_id]
+    # In this order, a concurrent `caravel shard add` copies the revocation or is in the shard map.
+    for request in other_requests:
+        call_shard(config, 0, request)
+    config = refresh_shard_map(config)
+    call_every_shard(config, *other_requests, *own_requests, revokes_caller=bool(own_requests))
+    for request in own_requests:
+        call_shard(config, 0, request)

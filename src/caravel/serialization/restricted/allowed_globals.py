@@ -43,7 +43,7 @@ _DATA_NAMES = {
     "uuid": "UUID",
     "caravel": "build_arrow_buffer build_masked_array build_memory_view build_read_only_view "
     "build_record_array build_scalar load_dates load_datetimes load_dicts load_interleaved "
-    "load_linked_column load_nan load_rows load_scalars load_storage wrap_storage",
+    "load_geometry load_linked_column load_nan load_rows load_scalars load_storage wrap_storage",
     "affine": "Affine",
     "cftime": "_create_datetime",
     "dateutil": "tzlocal tzoffset tzutc",
@@ -187,6 +187,13 @@ def _build_exception(function: Callable[..., Any], cls: Any, *arguments: Any) ->
     return function(get_instance_class(cls), *arguments)
 
 
+def _set_column_state(function: Callable[..., None], column: Any, state: Any) -> None:
+    if type(column).__name__ != "GeometryArray":
+        refuse_value(f"a change of an existing {type(column).__name__}")
+    require_plain_names(state[0])
+    function(column, state)
+
+
 def _restore_arrow_array(function: Callable[..., Any], data: Any) -> Any:
     (array := function(data)).validate(full=True)
     return array
@@ -222,6 +229,7 @@ _GUARDS: dict[str, Callable[..., Any]] = {
     "caravel.load_dict_items": lambda _, *arguments: load_dict_items(*arguments),
     "caravel.resolve_class": _resolve_class,
     "caravel.resolve_global_class": _resolve_class,
+    "caravel.set_column_state": _set_column_state,
     "caravel.set_raw_attributes": lambda _, *arguments: set_raw_attributes(*arguments),
     "cloudpickle._builtin_type": _get_builtin_type,
     "marshal.loads": _load_marshalled_strings,
@@ -250,7 +258,7 @@ CONSTRUCTOR_NAMES = {"caravel.load_constant", "copyreg._reconstructor"}
 # These change their first argument.
 SETTER_NAMES = {
     *("caravel.fill_constant", "caravel.fill_object", "caravel.load_dict_items"),
-    *("caravel.set_raw_attributes", "extend", "update"),
+    *("caravel.set_column_state", "caravel.set_raw_attributes", "extend", "update"),
 }
 
 
