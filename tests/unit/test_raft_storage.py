@@ -214,3 +214,33 @@ def test_running_log_notices_any_overwritten_byte(records, is_reopened, position
     assert wal.is_intact()
     files[wal._active_index].synced[position % wal._offset] ^= 1
     assert not wal.is_intact()
+
+
+@fuzz
+@given(record_lists, st.integers(0, 8), st.integers())
+def test_interrupted_erasure_loses_no_record(records, operation_count, seed):
+    crash_point = CrashPoint()
+    files, wal, bodies = write_records(records, crash_point)
+    crash_point.remaining_count = operation_count
+    with suppress(CrashError):
+        while wal.erase_superseded_range():
+            pass
+    crash_point.remaining_count = None
+    for file in files:
+        file.lose_power(Random(seed))
+    assert read_bodies(files) == (bodies, False)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_erasure_between_appends_removes_only_superseded_records(monkeypatch, is_restarted):
+    monkeypatch.setattr(wal_module, "ERASURE_STEP_SIZE", 50)
+    secret = b"password" * 40
+    files, wal, bodies = write_records([(secret, False), (secret, True), (b"base", True)])
+    if is_restarted:
+        (wal := WriteAheadLog(files)).recover()
+    while wal.erase_superseded_range():
+        bodies.append(b"later")
+        wal.append(bodies[-1], is_base=False)
+    assert not any(b"password" in file.read() for file in files)
+    assert wal.is_intact()
+    assert read_bodies(files) == (bodies, False)

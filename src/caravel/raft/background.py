@@ -6,7 +6,7 @@ import os
 import threading
 from collections.abc import Callable, Coroutine
 from queue import SimpleQueue
-from typing import Any, NoReturn
+from typing import Any, Literal, NoReturn
 
 from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
 from caravel.raft.messages import WriteBatch
@@ -58,12 +58,16 @@ class WalWriter:
         self._on_complete = on_complete
         self._loop = asyncio.get_running_loop()
         # The core submits one batch at a time.
-        self._batches: SimpleQueue[WriteBatch | None] = SimpleQueue()
+        self._batches: SimpleQueue[WriteBatch | Literal["erase"] | None] = SimpleQueue()
         self._thread = threading.Thread(target=self._write_batches, name="raft-wal", daemon=True)
         self._thread.start()
 
     def submit(self, batch: WriteBatch) -> None:
         self._batches.put(batch)
+
+    def start_erasure(self) -> None:
+        """Overwrite the superseded records in steps, between which batches are written."""
+        self._batches.put("erase")
 
     async def stop(self) -> None:
         self._batches.put(None)
@@ -72,7 +76,10 @@ class WalWriter:
     def _write_batches(self) -> None:
         while (batch := self._batches.get()) is not None:
             try:
-                self._storage.write(batch)
+                if isinstance(batch, WriteBatch):
+                    self._storage.write(batch)
+                    self._loop.call_soon_threadsafe(self._on_complete, batch)
+                elif self._storage.erase_superseded_range():
+                    self.start_erasure()
             except Exception as error:
                 abort_process(error)
-            self._loop.call_soon_threadsafe(self._on_complete, batch)

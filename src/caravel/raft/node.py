@@ -18,6 +18,7 @@ from caravel.raft.core import BlobCheck, RaftCore
 from caravel.raft.directory import RaftDirectory, TmpfsMarker, initialize_raft_directory
 from caravel.raft.directory_origin import claim_directory
 from caravel.raft.election import ELECTION_TIMEOUT_S
+from caravel.raft.erasure import LogEraser
 from caravel.raft.membership import create_founding_membership, describe_pending_change
 from caravel.raft.messages import AppendRequest, Message, SnapshotRequest, Trust, WriteBatch
 from caravel.raft.peers import PeerCallbacks, PeerNetwork
@@ -104,6 +105,8 @@ class RaftNode:
         )
         self._applier = Applier(self._core, self._state_machine, self._snapshots)
         self._writer = WalWriter(storage, self._handle_write_complete)
+        self._eraser = LogEraser(self._path, self._core, self._snapshots, self._writer)
+        self._tasks.start(self._eraser.erase_continuously())
         self._timer = self._loop.call_later(TIMER_RESOLUTION_S, self._handle_timer)
         self._is_running = True
         self._network.start(self._core, self._tasks)
@@ -217,6 +220,10 @@ class RaftNode:
     def delay_unverified_votes(self) -> None:
         self._core.delay_unverified_votes(time.monotonic())
 
+    def request_erasure(self) -> None:
+        """Remove the applied entries from the disk soon: they hold data that is now deleted."""
+        self._eraser.request_erasure(self._core.log.applied_index)
+
     def request_change(self, change: MemberChange) -> None:
         """Start `change` if this replica can. The caller repeats it until `membership` has it."""
         self._core.request_change(change, time.monotonic())
@@ -308,6 +315,8 @@ class RaftNode:
     def _handle_write_complete(self, batch: WriteBatch) -> None:
         self._core.handle_write_complete(time.monotonic())
         if batch.snapshot is not None and self._is_running:
+            if batch.snapshot.index > self._applier.applied_index:  # It may cover a deletion.
+                self._eraser.request_erasure(batch.snapshot.index)
             self._snapshots.handle_snapshot_durable(batch.snapshot)
         self._run_step(can_defer=not self._applier.has_full_backlog())
 

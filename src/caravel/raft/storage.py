@@ -83,6 +83,9 @@ class RaftStorage:
         else:
             self._marker.remove()
 
+    def erase_superseded_range(self) -> bool:
+        return self._wal.erase_superseded_range()
+
     def record_stop(self) -> None:
         """Call this after the last write of a process that an operator has stopped."""
         if len(marker := self._marker.read()) == _MARKER.size:

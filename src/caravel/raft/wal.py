@@ -17,6 +17,7 @@ from caravel.protocol.errors import IncompatibleVersionError
 # and replay later transitions as its own.
 FORMAT_VERSION = 4
 PREALLOCATION_SIZE = 256 * 1024
+ERASURE_STEP_SIZE = 1024 * 1024
 
 _MAGIC = b"CWAL"
 _SIGNATURE = struct.Struct("<4sQ")  # magic, salt
@@ -97,6 +98,7 @@ class WriteAheadLog:
         self._files = files
         self._preallocation_size = preallocation_size
         self._file_sizes = [0, 0]
+        self._used_sizes = [0, 0]  # Each file has only zeros after this.
         self._active_index = 1
         self._offset = self._sequence = 0
         self.salt = 0
@@ -123,6 +125,7 @@ class WriteAheadLog:
             file.sync()
         contents = [file.read() for file in self._files]
         self._file_sizes = [len(data) for data in contents]
+        self._used_sizes = [len(data.rstrip(b"\0")) for data in contents]
         bases = [_decode_record(data, 0) for data in contents]
         sequences = [base.sequence if base else 0 for base in bases]
         if not any(sequences):
@@ -155,6 +158,8 @@ class WriteAheadLog:
         file = self._files[self._active_index]
         file.write(self._offset, data)
         self._offset += len(data)
+        used_size = self._used_sizes[self._active_index]
+        self._used_sizes[self._active_index] = max(used_size, self._offset)
         if self._offset > self._file_sizes[self._active_index]:
             # Real zeros: the first write to a fallocate()d extent still syncs metadata.
             file.write(self._offset, bytes(self._preallocation_size))
@@ -163,3 +168,18 @@ class WriteAheadLog:
         self._hasher.update(data)
         checksum = self._hasher.intdigest()
         self._synced_prefix = self._base_count, self._active_index, self._offset, checksum
+
+    def erase_superseded_range(self) -> bool:
+        """Overwrite some bytes that the last base record has superseded. False if none is left.
+
+        A truncation would give up blocks that a full disk may not return.
+        """
+        for index, file in enumerate(self._files):
+            end = self._used_sizes[index]
+            start = max(self._offset if index == self._active_index else 0, end - ERASURE_STEP_SIZE)
+            if start < end:
+                file.write(start, bytes(end - start))
+                file.sync()
+                self._used_sizes[index] = start
+                return True
+        return False

@@ -125,6 +125,8 @@ class Replica:
             self.leader_commit_count += self.state.table.committed_task_count - previous_count
             self.leader_round_count += 1
             self.leader.handle_effects(effects)
+        if effects.has_deleted_run:
+            self.raft.request_erasure()
         for collection in effects.collections:
             self.blobs.send_event(collection)
         if effects.referenced_blob_ids:

@@ -84,6 +84,7 @@ class BatchEffects:
     referenced_blob_ids: list[BlobId] = dataclasses.field(default_factory=list)
     released_blob_ids: list[BlobId] = dataclasses.field(default_factory=list)
     collections: list[CollectBlobs] = dataclasses.field(default_factory=list)
+    has_deleted_run: bool = False
 
 
 class ShardState:
@@ -327,6 +328,7 @@ class ShardState:
         if self.get_history_state(run_id) == "finished":
             self._effects.released_blob_ids += self.history.get_run_blob_ids(run_id)
             self.history.delete_run(self._advance_change_index(), run_id)
+            self._effects.has_deleted_run = True
         return None
 
     def find_saved_run(self, header: RunHeader, key: str | None, fingerprint: bytes) -> Outcome:

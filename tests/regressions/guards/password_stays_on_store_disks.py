@@ -1,10 +1,11 @@
-# case: stored known-issue: K59 K68
-# case: deleted known-issue: K60
+# case: stored known-issue: K59
+# case: deleted
 """A password in a sent variable is readable on a replica's disk, also after its run's deletion.
 
 With --control the variable is not sent.
 """
 
+import contextlib
 import os
 import sys
 import time
@@ -12,6 +13,15 @@ import time
 from _cluster import IS_CONTROL, report_outcome, start_cluster
 
 import caravel
+
+
+def list_file_names(directory, password):
+    names = set()
+    for path in directory.glob("store-*/**/*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            if password.encode() in path.read_bytes():
+                names.add(path.name)
+    return names
 
 
 def main():
@@ -22,10 +32,11 @@ def main():
         assert run.result(60) == 1
         if "deleted" in sys.argv:
             run.delete()
-            time.sleep(3)
+            deadline = time.monotonic() + 30
+            while list_file_names(cluster.directory, password) and time.monotonic() < deadline:
+                time.sleep(0.2)
         cluster.close()
-        paths = [path for path in cluster.directory.glob("store-*/**/*") if path.is_file()]
-        names = {path.name for path in paths if password.encode() in path.read_bytes()}
+        names = list_file_names(cluster.directory, password)
     report_outcome("no file has the password", sorted(names) or "none has it", not names)
 
 

@@ -1,0 +1,63 @@
+"""Removes the entries of deleted data from the disk, without waiting for later writes."""
+
+import asyncio
+import shutil
+import time
+from pathlib import Path
+
+from caravel.protocol.limits import RAFT_SNAPSHOT_INTERVAL_BYTES
+from caravel.raft.background import WalWriter
+from caravel.raft.compaction import SnapshotManager
+from caravel.raft.core import RaftCore
+from caravel.raft.messages import Trust
+
+ERASURE_DELAY_S = 0.5  # One snapshot covers the deletions within this time.
+MIN_ERASURE_INTERVAL_S = 5.0
+MAX_ERASURE_INTERVAL_S = 60.0
+MAX_SNAPSHOT_TIME_FRACTION = 0.02
+_POLL_INTERVAL_S = 0.05
+
+
+class LogEraser:
+    def __init__(
+        self, directory: Path, core: RaftCore, snapshots: SnapshotManager, writer: WalWriter
+    ) -> None:
+        self._directory = directory
+        self._core = core
+        self._snapshots = snapshots
+        self._writer = writer
+        self._requested_index = 0
+        self._is_requested = asyncio.Event()
+        # A crash may have interrupted an erasure, and earlier releases erased nothing.
+        self._is_requested.set()
+
+    def request_erasure(self, index: int) -> None:
+        """Erase the entries up to `index`, which must be applied or in an installed snapshot."""
+        self._requested_index = max(self._requested_index, index)
+        self._is_requested.set()
+
+    async def erase_continuously(self) -> None:
+        while await self._is_requested.wait():
+            await asyncio.sleep(ERASURE_DELAY_S)
+            while not self._can_erase():
+                await asyncio.sleep(ERASURE_DELAY_S)
+            self._is_requested.clear()
+            index, start_time = self._requested_index, time.monotonic()
+            while self._snapshots.durable_index < index:
+                if self._core.log.snapshot.index < index:
+                    self._snapshots.start_snapshot()
+                await asyncio.sleep(_POLL_INTERVAL_S)
+            self._writer.start_erasure()
+            if index:
+                interval_s = (time.monotonic() - start_time) / MAX_SNAPSHOT_TIME_FRACTION
+                interval_s = max(interval_s, MIN_ERASURE_INTERVAL_S)
+                await asyncio.sleep(min(interval_s, MAX_ERASURE_INTERVAL_S))
+
+    def _can_erase(self) -> bool:
+        """Keep the records of a corrupt log until they are replaced, and a full disk's last room."""
+        min_free_size = self._snapshots.snapshot_size + RAFT_SNAPSHOT_INTERVAL_BYTES
+        return (
+            self._core.voter.trust is Trust.VERIFIED
+            and self._directory.exists()
+            and shutil.disk_usage(self._directory).free >= min_free_size
+        )
