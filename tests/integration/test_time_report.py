@@ -82,10 +82,13 @@ def test_failed_attempts_count_as_slot_time(cluster):
         assert run.list_tasks()[0].last_error == "ValueError: no valid pixels"
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="N171: a run's slots are spread evenly over its duration"
+DELETED_RUN_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N171: a deleted run keeps only its mean"
 )
-def test_wait_does_not_name_a_user_whose_run_was_between_two_executions(tmp_path):
+
+
+@pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=DELETED_RUN_MARK)])
+def test_wait_does_not_name_a_user_whose_run_was_between_two_executions(tmp_path, is_deleted):
     with caravel.LocalCluster(1, 2, replicas=1) as cluster, cluster.connect() as client:
         first = caravel.task(time.sleep).bind(1)
         # Its second task needs both slots, so the run holds none while `blocking_run` holds one.
@@ -97,4 +100,6 @@ def test_wait_does_not_name_a_user_whose_run_was_between_two_executions(tmp_path
         time.sleep(2)
         (tmp_path / "release").touch()
         assert run.wait() == idle_run.wait() == "completed"
+        if is_deleted:
+            idle_run.delete()
         assert run.explain_time().user_slot_counts.get("carol", 0) < 0.1

@@ -42,7 +42,7 @@ class ListUsage(Message):
 class CountHeldSlots(Message):
     """Returns by user the mean number of the pool's slots that their runs held at `times`.
 
-    It is an estimate, which spreads the slot time of a run evenly over its executions.
+    The slot time of a deleted run, or of a failed attempt, is spread evenly over its run.
     """
 
     pool: str

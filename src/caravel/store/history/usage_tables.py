@@ -72,20 +72,21 @@ def read_usage(
     return [UserUsage(*row) for row in connection.execute(statement, (user,))]
 
 
-def sum_held_slots(
+def list_held_slots(
     connection: sqlite3.Connection, query: CountHeldSlots, excluded_ids: Sequence[RunId]
-) -> dict[str, float]:
-    """Return each user's slot count, added over `query.times`."""
+) -> list[tuple[RunId, str, float]]:
+    """Return each run's ID, user and mean slot count added over `query.times`, highest first."""
     # A run that was active at a time finished within its span, which bounds each range scan.
     statement = """
-        SELECT user, total(slot_count)
+        SELECT run_id, user, total(slot_count)
         FROM json_each(?1) AS time CROSS JOIN json_each(?2) AS exponent CROSS JOIN slot_loads
         WHERE span_exponent = exponent.value AND finished_at > time.value
         AND finished_at < time.value + (1 << exponent.value) AND started_at <= time.value
-        AND pool = ?3 AND run_id NOT IN (SELECT value FROM json_each(?4)) GROUP BY user"""
+        AND pool = ?3 AND run_id NOT IN (SELECT value FROM json_each(?4))
+        GROUP BY run_id ORDER BY 3 DESC, run_id"""
     times = json.dumps(list(filter(math.isfinite, query.times)))
     parameters = times, str(list(range(32))), query.pool, json.dumps(excluded_ids)
-    return dict(connection.execute(statement, parameters))
+    return connection.execute(statement, parameters).fetchall()
 
 
 def _split_period(start: int, stop: int, levels: Sequence[int]) -> Iterator[tuple[int, int, int]]:

@@ -1,35 +1,40 @@
 """Adds the unfinished runs of a shard to the usage in its history."""
 
 import asyncio
+import contextlib
 import math
 import random
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
 
-from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.errors import CaravelError, InvalidArgumentError
+from caravel.protocol.identifiers import RunId
+from caravel.protocol.limits import MIB
 from caravel.protocol.usage_messages import (
     MAX_SAMPLE_TIME_COUNT,
     CountHeldSlots,
     ListUsage,
-    RunUsage,
     UserUsage,
     merge_usage,
 )
 from caravel.raft.node import RaftNode
 from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry
-from caravel.store.runs.record import RunRecord
+from caravel.store.runs.record import RunRecord, decode_record
 from caravel.store.runs.run import ActiveRun
-from caravel.store.runs.usage import compute_run_usage
+from caravel.store.runs.usage import compute_run_usage, count_held_slots
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
 
 COMPUTE_SLICE_S = 0.001
 SAMPLED_WORKER_COUNT = 16
+# Per request. Further runs count with their means.
+MAX_READ_ARCHIVE_COUNT = 64
+MAX_READ_ARCHIVE_SIZE = 8 * MIB
 
-# A user held a number of slots from one Unix time to another.
-_Load = tuple[str, float, float, float]
+# A user has held a number of slots since a Unix time.
+_Load = tuple[str, float, float]
 
 
 class UsageQueries:
@@ -57,7 +62,8 @@ class UsageQueries:
         await self._state.history.sync()
         rows, finished_ids = await self._state.history.read_usage(query, user, records)
         active_records = [record for key, record in records.items() if key not in finished_ids]
-        async for record, usage in _compute_usages(active_records):
+        async for record in _iterate_in_slices(active_records):
+            usage = compute_run_usage(record)
             totals = usage.task_count, usage.slot_s, usage.wait_s, usage.stored_size
             rows.append(UserUsage(record.header.user, 1, *totals))
         return merge_usage(rows)
@@ -73,15 +79,31 @@ class UsageQueries:
             and run.record.submitted_at < max(query.times, default=0.0)
         ]
         loads = await self._list_running_loads(query.pool, runs)
-        async for record, usage in _compute_usages(run.record for run in runs):
-            if (span_s := usage.ended_at - usage.started_at) > 0:
-                user, slot_count = record.header.user, usage.slot_s / span_s
-                loads.append((user, slot_count, usage.started_at, usage.ended_at))
+        times = sorted(filter(math.isfinite, query.times))
+        totals = defaultdict[str, float](float)
+        async for record in _iterate_in_slices(run.record for run in runs):
+            totals[record.header.user] += count_held_slots(record, times)
+        for user, slot_count, start_time in loads:
+            totals[user] += slot_count * sum(start_time <= x for x in times)
         excluded_ids = [query.excluded_run_id, *(run.run_id for run in runs)]
-        totals = defaultdict(float, await self._state.history.sum_held_slots(query, excluded_ids))
-        for user, slot_count, start_time, end_time in loads:
-            totals[user] += slot_count * sum(start_time <= x < end_time for x in query.times)
+        rows = await self._state.history.list_held_slots(query, excluded_ids)
+        remaining_size = MAX_READ_ARCHIVE_SIZE
+        for index, (run_id, user, slot_count) in enumerate(rows):
+            # A row has its run's mean, which also covers the times at which it held no slot.
+            if index < MAX_READ_ARCHIVE_COUNT and remaining_size > 0:
+                archive = await self._read_archive(run_id)
+                remaining_size -= len(archive)
+                if archive and len(archive) <= MAX_READ_ARCHIVE_SIZE:
+                    record = await asyncio.to_thread(decode_record, archive)
+                    slot_count = await asyncio.to_thread(count_held_slots, record, times)
+            totals[user] += slot_count
         return {user: total / time_count for user, total in totals.items() if total}
+
+    async def _read_archive(self, run_id: RunId) -> bytes:
+        """Return no bytes if the run is deleted, or its archive was lost."""
+        with contextlib.suppress(CaravelError):
+            return await self._state.history.read_detail(run_id, "archive") or b""
+        return b""
 
     async def _list_running_loads(self, pool: str, runs: list[ActiveRun]) -> list[_Load]:
         """Ask a sample of the pool's workers, so that the cost does not grow with the pool."""
@@ -98,20 +120,17 @@ class UsageQueries:
                 run.record.header.user,
                 run.get_template(task.index).cpu_count * len(sessions) / len(sample),
                 task.started_at,
-                math.inf,
             )
             for run, tasks in zip(runs, run_tasks, strict=True)
             for task in tasks
         ]
 
 
-async def _compute_usages(
-    records: Iterable[RunRecord],
-) -> AsyncIterator[tuple[RunRecord, RunUsage]]:
+async def _iterate_in_slices(records: Iterable[RunRecord]) -> AsyncIterator[RunRecord]:
     """Let commits pass between the runs."""
     deadline = time.monotonic() + COMPUTE_SLICE_S
     for record in records:
         if time.monotonic() > deadline:
             await asyncio.sleep(0)
             deadline = time.monotonic() + COMPUTE_SLICE_S
-        yield record, compute_run_usage(record)
+        yield record

@@ -1,14 +1,18 @@
 """What one run has used, derived from its record, so that no commit does any accounting."""
 
+from bisect import bisect_left
+from collections.abc import Iterator
+
 from caravel.protocol.plan import unpack_indices
 from caravel.protocol.ranges import clamp_time
 from caravel.protocol.usage_messages import RunUsage
-from caravel.store.runs.record import RunRecord
+from caravel.store.runs.record import Commit, RunRecord
 
 _MAX_SLOT_S = 1e20
 
 
-def compute_run_usage(record: RunRecord) -> RunUsage:
+def _list_executions(record: RunRecord) -> tuple[list[Commit | None], Iterator[int]]:
+    """Return by task index its commit, unless it was reused, and its slot count."""
     cpu_counts = [template.cpu_count for template in record.plan.templates]
     template_indices = [
         *unpack_indices(record.plan.template_indices),
@@ -17,17 +21,41 @@ def compute_run_usage(record: RunRecord) -> RunUsage:
     commits = record.commits.copy()
     for task_index in record.reused_indices:
         commits[task_index] = None
+    return commits, map(cpu_counts.__getitem__, template_indices)
+
+
+def count_held_slots(record: RunRecord, sorted_times: list[float]) -> float:
+    """Return the slots that the run's finished attempts held, added over `sorted_times`."""
+
+    def count_times(start_time: float, end_time: float) -> int:
+        return bisect_left(sorted_times, end_time) - bisect_left(sorted_times, start_time)
+
+    slot_count: float = sum(
+        cpu_count * count_times(commit.started_at, commit.started_at + commit.duration_s)
+        for commit, cpu_count in zip(*_list_executions(record), strict=True)
+        if commit
+    )
+    # The record has only the total duration of failed and cancelled attempts.
+    if slot_s := clamp_time(record.uncommitted_slot_s, _MAX_SLOT_S):
+        usage = compute_run_usage(record)
+        if (span_s := usage.ended_at - usage.started_at) > 0:
+            slot_count += slot_s / span_s * count_times(usage.started_at, usage.ended_at)
+    return slot_count
+
+
+def compute_run_usage(record: RunRecord) -> RunUsage:
+    commits, cpu_counts = _list_executions(record)
     # A task becomes ready in the log entry of its last input's commit, or of the submission.
     entry_times: dict[int | None, float]
     entry_times = {commit.log_index: commit.committed_at for commit in commits if commit}
     task_count, slot_s, wait_s = 0, clamp_time(record.uncommitted_slot_s, _MAX_SLOT_S), 0.0
     submitted_at = record.submitted_at
-    for commit, ready_index, template_index in zip(
-        commits, record.ready_indices, template_indices, strict=True
+    for commit, ready_index, cpu_count in zip(
+        commits, record.ready_indices, cpu_counts, strict=True
     ):
         if commit:
             task_count += 1
-            slot_s += commit.duration_s * cpu_counts[template_index]
+            slot_s += commit.duration_s * cpu_count
             delay_s = commit.started_at - entry_times.get(ready_index, submitted_at)
             if delay_s > commit.fetch_s:
                 wait_s += delay_s - commit.fetch_s
