@@ -29,7 +29,7 @@ class DigestStateMachine:
         self.has_exported_file = False
         self.changed = asyncio.Event()
 
-    def reset(self):
+    def reset(self, keeps_files=False):
         self.payload_count, self.digest = 0, ""
 
     def apply_entry(self, index, payload):

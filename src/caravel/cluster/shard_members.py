@@ -172,5 +172,7 @@ def _publish_membership(
         if membership.version >= saved_config.get_min_membership_version(shard_index):
             saved_config.shards[shard_index] = membership.list_addresses()
             saved_config.raise_min_membership_version(shard_index, membership.version)
+        # This file replaces the machines' files, and the next move must exceed their version.
+        saved_config.address_version = max(saved_config.address_version, config.address_version)
         save_cluster_config(saved_config, cluster_file)
     correct_shard_map(saved_config)

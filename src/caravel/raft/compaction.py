@@ -53,7 +53,7 @@ def restore_state_machine(
             return True
         except CorruptStateError as error:
             logger.error("starting empty and unverified: %s", error)
-    state_machine.reset()
+    state_machine.reset(keeps_files=snapshot.index > 0)
     return snapshot.index == 0
 
 

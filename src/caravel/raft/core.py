@@ -515,7 +515,13 @@ class RaftCore:
         else:
             is_current = not campaign.is_pre_vote
         if is_current:
-            campaign.grants[reply.sender_id] = self.assess_voter(reply)
+            voter = campaign.grants[reply.sender_id] = self.assess_voter(reply)
+            # This log is at least as new as the voter's, yet has another nonce for it. So the
+            # voter's disk is superseded, or it has commits of a restored shard that this log lacks.
+            if voter.trust is Trust.VERIFIED and not voter.counts_as_verified(
+                self.log.latest_nonces
+            ):
+                voter.trust = Trust.DAMAGED
             self._count_votes()
 
     def assess_voter(self, reply: Reply) -> Voter:

@@ -50,8 +50,11 @@ class StateMachine(Protocol):
     def load_snapshot(self, directory: Path) -> None:
         """Replace the state, or raise CorruptStateError. Exported files may be moved away."""
 
-    def reset(self) -> None:
-        """Discard all state derived from the log, before it is applied from its first entry."""
+    def reset(self, keeps_files: bool = False) -> None:
+        """Discard all state derived from the log, before it is applied from its first entry.
+
+        With `keeps_files`, this replica's log cannot rebuild the state, so its files are renamed.
+        """
 
     def handle_leadership(self, is_leader: bool) -> None:
         """Start or stop serving. A serving leader has applied all prior terms."""

@@ -175,11 +175,14 @@ class Replica:
         await self.state.history.verify_file()
 
     def load_snapshot(self, directory: Path) -> None:
-        self.state.restore_snapshot(read_snapshot(directory, self.state.history))
+        is_only_copy = len(self._config.shards[self.shard_index]) == 1
+        self.state.restore_snapshot(read_snapshot(directory, self.state.history, is_only_copy))
         self._has_just_loaded_state = True
         self.blobs.send_event(SnapshotLoaded())
 
-    def reset(self) -> None:
+    def reset(self, keeps_files: bool = False) -> None:
+        if keeps_files:
+            self.state.history.keep_unusable_file()
         self.state.history.replace_file(None)
         self.state.history.open(min_index=0)
         self.state.restore_snapshot(self._empty_snapshot)

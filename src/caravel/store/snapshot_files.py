@@ -38,10 +38,10 @@ async def verify_snapshot(directory: Path, history: RunHistory, accepts_loss: bo
     await history.verify_replacement(directory / HISTORY_FILE_NAME, change_index, accepts_loss)
 
 
-def read_snapshot(directory: Path, history: RunHistory) -> ShardSnapshot:
+def read_snapshot(directory: Path, history: RunHistory, is_only_copy: bool) -> ShardSnapshot:
     """Return the snapshot in `directory`, and open the history that belongs to it."""
     snapshot = _read_state(directory)
     if (exported_path := directory / HISTORY_FILE_NAME).exists():
         history.replace_file(exported_path)
-    history.open(snapshot.change_index)
+    history.open_or_repair(snapshot.change_index, is_only_copy)
     return snapshot

@@ -21,6 +21,7 @@ class BlobReader:
         self, storage: BlobStorage, host: BlobHost, on_corruption: Callable[[BlobId], None]
     ) -> None:
         self.report_corruption = on_corruption
+        self.is_corrupt: Callable[[BlobId], bool] = lambda blob_id: False
         self._storage = storage
         self._host = host
         self._cache: OrderedDict[BlobId, Chunk] = OrderedDict()
@@ -42,6 +43,9 @@ class BlobReader:
 
     async def read_chunk(self, request: ReadChunk) -> Chunk | None:
         blob_id = request.blob_id
+        # A peer that repairs its own copy must learn if no replica has an intact one.
+        if request.run_id is None and self.is_corrupt(blob_id):
+            return None
         try:
             chunk = await self._storage.read_chunk(blob_id, request.offset, BLOB_CHUNK_SIZE)
         except OSError:

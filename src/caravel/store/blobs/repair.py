@@ -47,6 +47,7 @@ class BlobRepairer:
         scheduler: LinkScheduler,
     ) -> None:
         self.suspected_ids: set[BlobId] = set()  # Their copies count only after a verification.
+        self.corrupt_ids: set[BlobId] = set()  # Suspected, and their last verification failed.
         self.lost_ids: set[BlobId] = set()  # Referenced, and on no replica.
         self._storage = storage
         self._host = host
@@ -145,8 +146,10 @@ class BlobRepairer:
         for blob_id in self.suspected_ids.intersection(blob_ids):
             if await self._storage.verify_blob(blob_id) is None:
                 missing_ids.append(blob_id)
+                self.corrupt_ids.add(blob_id)
             else:
                 self.suspected_ids.discard(blob_id)
+        self.corrupt_ids &= self.suspected_ids
         return missing_ids
 
     async def _report_losses(self) -> None:
@@ -173,6 +176,7 @@ class BlobRepairer:
             else:
                 self._on_copied([blob_id])
                 self.suspected_ids.discard(blob_id)
+                self.corrupt_ids.discard(blob_id)
                 self.lost_ids.discard(blob_id)
                 self._remove_pending([blob_id])
                 return

@@ -105,6 +105,8 @@ class BlobService:
                 host,
             )
         self._reader = BlobReader(self._storage, host, self._handle_corruption)
+        if self._repairer is not None:
+            self._reader.is_corrupt = self._repairer.corrupt_ids.__contains__
         self._sweeper: BlobSweeper = BlobSweeper(
             files.swept_epoch_path,
             self._storage,

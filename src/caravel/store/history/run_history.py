@@ -76,6 +76,7 @@ class RunHistory:
         self.write_problem: str | None = None  # Set from a failed write until the next one.
         self.index_problem: str | None = None  # While set, a list could omit runs.
         self._path = path
+        self._corrupt_path = path.with_suffix(".corrupt")
         self._changes: deque[ChangeSet] = deque([ChangeSet()])  # Only the last one is mutable.
         self._written_index = 0
         self._has_changes = asyncio.Event()
@@ -91,15 +92,11 @@ class RunHistory:
     def open(self, min_index: int) -> None:
         """Raise CorruptStateError unless the file is intact and fits a snapshot at `min_index`."""
         self.close()
-        try:
+        with self._translate_corruption():
             self._written_index = database.prepare_database(self._path)
             with contextlib.closing(database.connect_database(self._path)) as connection:
                 database.check_change_index(connection, min_index)
                 has_uncounted_runs = database.has_uncounted_runs(connection)
-        except SQLITE_ERRORS as error:
-            if is_corruption_error(error):
-                raise CorruptStateError(f"{self._path} is corrupt: {error}") from error
-            raise
         sync_path(self._path.parent)
         self._changes = deque([ChangeSet()])
         self._needs_index_check = self._path.stat().st_size > database.MAX_FULLY_CHECKED_SIZE
@@ -128,6 +125,36 @@ class RunHistory:
         self._writer = self._resources.enter_context(ThreadPoolExecutor(1, "history-writer"))
         self._checker = self._resources.enter_context(ThreadPoolExecutor(1, "history-check"))
         self._resources.callback(self._check_connection.interrupt)
+
+    def open_or_repair(self, min_index: int, is_only_copy: bool) -> None:
+        """Like `open`. With `is_only_copy`, a corrupt row costs only the details of its run."""
+        if self._path.exists() or not min_index:
+            try:
+                return self.open(min_index)
+            except CorruptStateError as error:
+                logger.error("trying a repair: %s", error)
+        elif is_only_copy and self._corrupt_path.exists():
+            self._corrupt_path.rename(self._path)
+        else:
+            raise CorruptStateError(f"{self._path} is missing")
+        with self._translate_corruption():
+            scrub.repair_own_file(self._path, min_index, accepts_loss=is_only_copy)
+        self.open(min_index)
+
+    def keep_unusable_file(self) -> None:
+        """Rename the file, since it may have the last copy of a run."""
+        self.close()
+        with contextlib.suppress(FileNotFoundError):
+            self._path.replace(self._corrupt_path)
+
+    @contextlib.contextmanager
+    def _translate_corruption(self) -> Iterator[None]:
+        try:
+            yield
+        except SQLITE_ERRORS as error:
+            if is_corruption_error(error):
+                raise CorruptStateError(f"{self._path} is corrupt: {error}") from error
+            raise
 
     def _open_connection(self) -> sqlite3.Connection:
         connection = database.connect_database(self._path)
@@ -385,11 +412,11 @@ class RunHistory:
             )
         return await self._query_usage(database.read_usage, query, user, run_ids)
 
-    async def sum_held_slots(
+    async def list_held_slots(
         self, query: CountHeldSlots, excluded_ids: list[RunId]
-    ) -> dict[str, float]:
+    ) -> list[tuple[RunId, str, float]]:
         await self.sync()
-        return await self._query_usage(usage_tables.sum_held_slots, query, excluded_ids)
+        return await self._query_usage(usage_tables.list_held_slots, query, excluded_ids)
 
     async def _query_usage(self, read: Callable[..., T], *arguments: Any) -> T:
         with self._abort_on_corruption():
@@ -529,7 +556,7 @@ class RunHistory:
             if is_corruption_error(error):
                 # Without the file, the next start catches up from the other replicas.
                 with contextlib.suppress(OSError):
-                    self._path.replace(self._path.with_suffix(".corrupt"))
+                    self._path.replace(self._corrupt_path)
                 abort_process(CorruptStateError(f"{self._path} is corrupt: {error}"))
             if is_io_error(error) and not is_full_disk_error(error):
                 abort_process(OSError(errno.EIO, f"cannot use {self._path}: {error}"))

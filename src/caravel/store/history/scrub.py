@@ -61,13 +61,14 @@ def verify_list_indices(connection: sqlite3.Connection, after_row_id: int) -> in
 def repair_list_indices(connection: sqlite3.Connection) -> None:
     """Rebuild the indices from the table, or raise CorruptStateError if the table is damaged."""
     statement = (
-        "SELECT run_id, info, user, status, name, submitted_at FROM runs AS run NOT INDEXED "
-        f"WHERE NOT ({_PRESENCE_TEST})"
+        "SELECT run_id, info, stored_size, user, status, name, submitted_at, retry_of "
+        f"FROM runs AS run NOT INDEXED WHERE NOT ({_PRESENCE_TEST})"
     )
-    for run_id, value, *columns in connection.execute(statement).fetchall():
+    for run_id, value, stored_size, *columns in connection.execute(statement).fetchall():
         info = msgspec.msgpack.decode(database.unpack_value(run_id, value), type=RunInfo)
         name = None if info.name is None else info.name.encode()
-        if columns != [info.user, info.status.value, name, info.submitted_at]:
+        retry_of = None if stored_size is None else info.retry_of  # Set when the run is counted.
+        if columns != [info.user, info.status.value, name, info.submitted_at, retry_of]:
             raise CorruptStateError(f"the columns of {run_id=} differ from its checksummed info")
     connection.executescript("".join(f"REINDEX {name};" for name in _LIST_INDEX_COLUMNS))
 
@@ -95,6 +96,14 @@ def verify_received_file(
         if is_corruption_error(error):
             raise CorruptStateError(f"the received history is corrupt: {error}") from error
         raise OSError(errno.EIO, f"cannot verify {path}: {error}") from error
+
+
+def repair_own_file(path: Path, change_index: int, accepts_loss: bool) -> None:
+    """Rebuild the list indices. With `accepts_loss`, also drop the details that are corrupt."""
+    with contextlib.closing(database.connect_database(path)) as connection:
+        migrate_schema(connection, path)
+        repair_list_indices(connection)
+        verify_received_file(path, change_index, connection, accepts_loss)
 
 
 def _are_intact(run_id: RunId, values: tuple[object, ...]) -> bool:

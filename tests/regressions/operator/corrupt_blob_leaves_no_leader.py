@@ -1,0 +1,51 @@
+# requires: root unshare
+# marks: slow
+"""A large blob that is corrupt on every replica leaves the shard without a leader after a reboot.
+
+A blob that no replica has should only be counted, while the shard continues (STO12).
+
+--control: the blob's files are removed instead.
+--040: run release 0.4.0.
+"""
+
+import os
+import sys
+
+from _cluster import IS_CONTROL, Cluster, report_outcome, wait_until
+from _machines import start_machines
+
+import caravel
+
+
+def is_loss_reported(cluster):
+    return all("no replica has" in (row["problem"] or "") for row in cluster.list_replicas())
+
+
+def main():
+    with Cluster() as cluster:
+        (machines,) = start_machines(cluster, [3])
+        cluster.start_worker()
+        with caravel.connect(cluster.cluster_file) as client:
+            small_run = client.submit(caravel.task(abs).bind(-7))
+            client.submit(caravel.task(os.urandom).bind(20_000_000)).wait(60)
+            cluster.wait_until_healthy()
+            for machine in machines:
+                machine.stop_replica()
+                machine.remove_marker()
+                (path,) = machine.replica_directory.glob("blobs/v1/??/*")
+                path.unlink() if IS_CONTROL else os.truncate(path, 19_000_000)
+            for machine in machines:
+                machine.start_replica()
+            try:
+                got = small_run.result(40)
+                wait_until(lambda: is_loss_reported(cluster), 40, "verified replicas")
+            except (caravel.CaravelError, TimeoutError) as error:
+                got = repr(error)
+            print(cluster.run_command("shard", check=False).stdout)
+    return report_outcome("7 from another run", got, got == 7)
+
+
+if __name__ == "__main__":
+    if "--040" in sys.argv:
+        os.execl(python := os.environ["CARAVEL_040_PYTHON"], python, __file__)
+    sys.exit(main())
