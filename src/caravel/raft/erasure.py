@@ -54,7 +54,7 @@ class LogEraser:
                 await asyncio.sleep(min(interval_s, MAX_ERASURE_INTERVAL_S))
 
     def _can_erase(self) -> bool:
-        """Keep the records of a corrupt log until they are replaced, and a full disk's last room."""
+        """A corrupt log may have the last copy of a record. A snapshot needs disk space."""
         min_free_size = self._snapshots.snapshot_size + RAFT_SNAPSHOT_INTERVAL_BYTES
         return (
             self._core.voter.trust is Trust.VERIFIED
