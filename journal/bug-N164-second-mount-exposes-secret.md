@@ -29,6 +29,13 @@ One read of `mountinfo` per start of the fork server and per new mount.
 
 ## Limits
 
-A mount that is made while the nodes run reaches the executors that already exist, if the host's mounts are shared. Checking
-before each task would cost a read of `mountinfo`. An overlay or a network mount of the same files has another device, and is not
-found.
+An overlay or a network mount of the same files has another device, and is not found.
+
+## Given up
+
+A mount that is made while the nodes run reaches the executors that already exist, if the host's mounts are shared.
+`tests/regressions/known/later_mount_exposes_cluster_file.py` shows it, as an expected failure.
+
+Built: private instead of slave propagation in the executors' namespace. The script passed. But the kernel propagates all mounts or
+none: a client's next task listed a newly mounted data directory as empty, without an error. By mount_namespaces(7), a volume that
+the operator unmounts would also stay mounted there. Covering the new path afterwards would not stop a task that polls.

@@ -17,9 +17,12 @@ process's memory maps.
 
 Both modes drop every capability outside a list of twelve from the bounding set.
 
+A model's later check found that with a namespace, an inheritable or ambient capability of the nodes came back at `execve`, which
+the bounding set does not prevent. Both modes now also reduce the permitted and inheritable sets, and with them the ambient one.
+
 ## Test
 
-The script above.
+The script above, and `test_task_inherits_no_capability_of_the_nodes`.
 
 ## Cost
 
