@@ -210,7 +210,9 @@ class AsyncRun:
         from caravel.client.output_nodes import OutputNodes
 
         request = WatchRun(self.id, timeout_s=0.0, include_outputs=True)
-        return OutputNodes(self._router, await self._call(request, RunResult))
+        nodes = OutputNodes(self._router, await self._call(request, RunResult))
+        await nodes.read_unlisted_code()
+        return nodes
 
     async def prepare_replay(self, index: int, timeout: float | None) -> "TaskReplay":
         from caravel.client.replay import TaskReplay

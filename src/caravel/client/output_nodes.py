@@ -5,6 +5,7 @@ import functools
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+from caravel.client.earlier_outputs import find_unlisted_paths
 from caravel.client.results import build_run_failed_error
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.client.trust import ValueLoader, create_value_loader, require_readable_output
@@ -20,6 +21,7 @@ from caravel.protocol.client_messages import RunResult
 from caravel.protocol.errors import RunStateError, UnknownKeyError
 from caravel.protocol.run_data_limits import MIN_OUTPUT_COPY_SIZE_PER_S
 from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.serialization.modules.code_paths import GlobalPath
 from caravel.store.blobs.client import BlobClient
 
 
@@ -34,6 +36,11 @@ class OutputNodes:
         self._result = result
         self._references = {item.task_index: item for item in result.outputs}
         self._loader = create_value_loader(router, result.info)
+        self._unlisted_paths: list[GlobalPath] = []
+
+    async def read_unlisted_code(self) -> None:
+        if self._loader.is_trusted:  # Otherwise the outputs must be plain data.
+            self._unlisted_paths = await find_unlisted_paths(self._router, self._result)
 
     @functools.cached_property
     def _shape(self) -> Any:
@@ -44,7 +51,8 @@ class OutputNodes:
     def _nodes(self) -> dict[int, Node[Any]]:
         """Binding captures the context of the calling thread, so it waits for `get_node`."""
         router, result, run_id = self._router, self._result, self._result.info.id
-        code = list_run_code(self._loader.restrict_metadata(result.metadata))
+        classes, roots = list_run_code(self._loader.restrict_metadata(result.metadata))
+        roots += self._unlisted_paths
         outputs = {
             item.task_index: ImportedOutput(
                 run_id, item, result.read_tokens.get(item.task_index, b"")
@@ -57,7 +65,7 @@ class OutputNodes:
             )
             for output in outputs.values()
         ]
-        return dict(zip(outputs, create_output_nodes(sources, *code), strict=True))
+        return dict(zip(outputs, create_output_nodes(sources, classes, roots), strict=True))
 
     def get_node(self, path: tuple[Any, ...]) -> Node[Any]:
         shape, keys = self._shape, list(path)

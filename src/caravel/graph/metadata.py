@@ -53,7 +53,7 @@ def list_run_code(metadata: bytes) -> tuple[dict[str, type], list[type | GlobalP
     """
     decoded, copied_classes = decode_metadata(metadata), {}
     local_roots: list[type | GlobalPath] = [
-        GlobalPath(*item) for item in decoded.local_paths if item[0] in sys.modules
+        GlobalPath(*item) for item in decoded.local_paths or () if item[0] in sys.modules
     ]
     with create_run_scope(metadata):
         for token in decoded.class_tokens:

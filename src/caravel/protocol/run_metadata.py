@@ -17,7 +17,8 @@ class RunMetadata(Record):
     constant_names: list[str] = []  # Each stands for one object in all outputs.
     constants_key: bytes = b""  # With it, the submitting client finds its own objects.
     # The globals of local modules that outputs may refer to: a module's name, and attributes.
-    local_paths: list[tuple[str, tuple[str, ...]]] = []
+    # None in a run of a release before 0.5.0.
+    local_paths: list[tuple[str, tuple[str, ...]]] | None = None
 
 
 def remove_code(metadata: RunMetadata) -> RunMetadata:
@@ -28,6 +29,7 @@ def remove_code(metadata: RunMetadata) -> RunMetadata:
         b"",
         metadata.compressed_task_keys,
         metadata.local_class_names,
+        local_paths=[],
     )
 
 
