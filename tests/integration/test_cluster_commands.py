@@ -105,6 +105,9 @@ def test_issued_credential_works_until_it_is_revoked(shell):
         with pytest.raises(AuthenticationError, match="revoked"):
             submit_sum(client)
     assert "revoked" in shell.run("runs --cluster ada.toml", 1)
+    reissued = shell.run_json("user issue ada --output new.toml")
+    assert shell.run_json("user list") == [{**issued, "is_revoked": True}, reissued]
+    assert len(shell.run_json("runs --cluster new.toml")) == 2  # It asks both shards.
 
 
 def test_multi_machine_cluster_with_tls_grows_and_replaces_a_replica(shell):

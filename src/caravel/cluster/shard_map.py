@@ -6,7 +6,7 @@ from pathlib import Path
 from caravel.cluster.cluster_file_lock import lock_cluster_file
 from caravel.cluster.inspection import merge_shard_map, probe_replicas
 from caravel.cluster.shard_requests import call_every_shard, call_shard
-from caravel.cluster.users import list_users
+from caravel.cluster.users import list_user_records
 from caravel.configuration.cluster_file import (
     ClusterConfig,
     load_cluster_config,
@@ -78,7 +78,7 @@ def _refresh_and_check_shard(
 
 
 def _copy_users(config: ClusterConfig, shard_index: int) -> None:
-    for user in list_users(config):
+    for user in list_user_records(config):
         call_shard(config, shard_index, PutUser(user))
 
 

@@ -7,12 +7,23 @@ import msgspec
 
 from caravel.cluster.shard_requests import call_every_shard, call_shard, refresh_shard_map
 from caravel.configuration.cluster_file import ClusterConfig, save_cluster_config
-from caravel.protocol.client_messages import ListUsers, PutUser, UserInfo
+from caravel.protocol.client_messages import ListUsers, PutUser, UserInfo, build_wildcard_id
 from caravel.protocol.errors import ConfigurationError
-from caravel.transport.credentials import NODE_PRINCIPAL, issue_credentials
+from caravel.transport.credentials import (
+    NODE_PRINCIPAL,
+    Principal,
+    issue_credentials,
+    validate_principal,
+)
 
 
 def list_users(config: ClusterConfig) -> list[UserInfo]:
+    records = list_user_records(config)
+    return [user for user in records if user.credential_id != build_wildcard_id(user.name)]
+
+
+def list_user_records(config: ClusterConfig) -> list[UserInfo]:
+    """Include the revocations of names."""
     users: list[UserInfo] = call_shard(config, 0, ListUsers(), list[UserInfo])
     return users
 
@@ -32,6 +43,8 @@ def issue_user_file(
     user = UserInfo(name, role, credentials.principal.credential_id, is_revoked=False)
     # Recorded first, so that no credential exists that cannot be listed and revoked.
     call_shard(config, 0, PutUser(user))
+    if any(item.credential_id == build_wildcard_id(name) for item in list_user_records(config)):
+        call_every_shard(config := refresh_shard_map(config), PutUser(user))
     user_config = ClusterConfig(config.cluster_id, config.build_shard_map().shards, credentials)
     user_config.address_version = config.address_version
     user_config.min_membership_versions = config.min_membership_versions
@@ -46,18 +59,29 @@ def revoke_credentials(config: ClusterConfig, name_or_id: str) -> list[UserInfo]
         for user in list_users(config)
         if name_or_id in (user.name, user.credential_id)
     ]
+    # A store that was restored from a backup has no record of the credentials issued since.
+    is_name = all(user.credential_id != name_or_id for user in revoked)
+    wildcard = UserInfo(name_or_id, "user", build_wildcard_id(name_or_id), is_revoked=True)
+    if is_name:
+        validate_principal(Principal(name_or_id, "user", ""))
+    _record_revocations(config, [wildcard, *revoked] if is_name else revoked)
     if not revoked:
         raise ConfigurationError(
-            f"no credential has the user name or ID {name_or_id!r}; see `caravel user list`"
+            f"no credential has the user name or ID {name_or_id!r}; see `caravel user list`. Any "
+            "unlisted credential of that name, as after a restore, is now revoked"
         )
-    _record_revocations(config, revoked)
     return revoked
 
 
 def _record_revocations(config: ClusterConfig, users: list[UserInfo]) -> None:
-    own_id = config.credentials.principal.credential_id
-    own_requests = [PutUser(user) for user in users if user.credential_id == own_id]
+    caller = config.credentials.principal
+    own_id = caller.credential_id
     other_requests = [PutUser(user) for user in users if user.credential_id != own_id]
+    own_requests = []
+    if own_id and any(x.credential_id in (own_id, build_wildcard_id(caller.name)) for x in users):
+        # With a record, the caller's credential stays valid after the revocation of its name.
+        other_requests.insert(0, PutUser(UserInfo(caller.name, caller.role, own_id, False)))
+        own_requests.append(PutUser(UserInfo(caller.name, caller.role, own_id, True)))
     # In this order, a concurrent `caravel shard add` copies the revocation or is in the shard map.
     for request in other_requests:
         call_shard(config, 0, request)

@@ -283,6 +283,11 @@ class UserInfo(Record):
     is_revoked: bool
 
 
+def build_wildcard_id(user_name: str) -> str:
+    """A revocation of this ID covers the user's credentials of which a shard has no record."""
+    return f"*{user_name}"
+
+
 class SubmitRun(Message):
     """Returns a run ID: `run_id`, or that of the user's earlier run with `idempotency_key`."""
 

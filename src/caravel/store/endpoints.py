@@ -14,8 +14,9 @@ from caravel.protocol.client_messages import (
     ReplicaStatus,
     Request,
     SubmitRun,
+    build_wildcard_id,
 )
-from caravel.protocol.errors import CaravelError, ConfigurationError
+from caravel.protocol.errors import AuthenticationError, CaravelError, ConfigurationError
 from caravel.protocol.leader_messages import LEADER_CHANNEL, LeaderMessage
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import MAX_SUBMISSION_SIZE
@@ -31,6 +32,7 @@ from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
 from caravel.store.standby import get_standby_channel
 from caravel.transport.connection import Connection, TrafficCounts
+from caravel.transport.credentials import Principal
 from caravel.transport.handshake import get_shard_channel
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics
@@ -130,6 +132,9 @@ class ReplicaEndpoints:
             self._change_member(connection, request.request_id, request.body)
         elif (leader := self._replica.leader) is None:
             self._redirector.redirect_connection(connection)
+        elif self._has_revoked_name(principal):
+            message = f"the credentials of user={principal.name!r} are revoked; ask for a new file"
+            send_error(connection, request.request_id, AuthenticationError(message))
         elif isinstance(request.body, SubmitRun) and not self._replica.is_added:
             index = self._replica.shard_index
             message = f"shard={index} takes no runs until `caravel shard add --shard {index}`"
@@ -139,6 +144,12 @@ class ReplicaEndpoints:
             self._version_publisher.add_subscriber(connection)
             self._map_publisher.add_subscriber(connection)
             leader.clients.handle_request(connection, request)
+
+    def _has_revoked_name(self, principal: Principal) -> bool:
+        """Only a leader decides this: a follower may lack the record of a newer credential."""
+        users, credential_id = self._replica.state.users, principal.credential_id
+        is_unlisted = bool(credential_id) and credential_id not in users
+        return is_unlisted and build_wildcard_id(principal.name) in users
 
     def _change_member(self, connection: Connection, request_id: int, body: ChangeMember) -> None:
         try:

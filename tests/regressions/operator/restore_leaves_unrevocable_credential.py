@@ -1,0 +1,59 @@
+# marks: slow
+"""After a restore, a credential from after the backup works, but cannot be listed or revoked.
+
+--control: both credentials are issued, and one is revoked, before the backup.
+"""
+
+import shutil
+import subprocess
+import sys
+
+from _cluster import IS_CONTROL, Cluster, report_outcome
+
+PIPELINE = "import caravel\ndef build_graph(): return caravel.task(abs).bind(-7)\n"
+
+
+def restart_nodes(cluster, source, destination):
+    cluster.stop_nodes()
+    shutil.rmtree(destination, ignore_errors=True)
+    subprocess.run(["cp", "-a", source, destination], check=True)
+    cluster.start_replicas()
+    cluster.wait_until_healthy()
+
+
+def change_users(cluster):
+    cluster.run_command("user", "issue", "eve", "--admin", "--output", "eve.toml")
+    cluster.run_command("user", "revoke", "bob")
+
+
+def can_execute_task(cluster, name):
+    arguments = ["submit", "pipeline.py:build_graph", "--wait", "--timeout=30"]
+    cluster_file = cluster.root / f"{name}.toml"
+    return not cluster.run_command(*arguments, cluster_file=cluster_file, check=False).returncode
+
+
+def main():
+    with Cluster() as cluster:
+        (cluster.root / "pipeline.py").write_text(PIPELINE)
+        backup_directory = cluster.root / "backup"
+        cluster.initialize_cluster([cluster.allocate_addresses(3)])
+        cluster.start_replicas()
+        cluster.wait_until_healthy()
+        cluster.run_command("user", "issue", "bob", "--output", "bob.toml")
+        if IS_CONTROL:
+            change_users(cluster)
+        restart_nodes(cluster, cluster.directory, backup_directory)
+        if not IS_CONTROL:
+            change_users(cluster)
+        restart_nodes(cluster, backup_directory, cluster.directory)
+        cluster.start_worker()
+        print(cluster.run_command("user").stdout)
+        result = cluster.run_command("user", "revoke", "eve", check=False)
+        print(result.stdout, result.stderr)
+        is_accepted = can_execute_task(cluster, "eve")
+    got = "eve executes a task" if is_accepted else "eve is refused"
+    return report_outcome("eve is refused after `caravel user revoke eve`", got, not is_accepted)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
