@@ -7,15 +7,28 @@ have no effect.
 
 **Cause.** Only the writes of one graph were compared. Dask itself discards those annotations before any scheduler sees the graph.
 
-**Fix.** The client does each write of a part of a chunk, under one lock of its process.
+**Fix.** The client does each write of a part of a chunk, under one lock of its process. In a `LocalStore`, that write and a worker's
+are also a compare-and-swap (`graph/dask_partial_writes.py`). Zarr writes through a mapping that records the bytes that it has read.
+The new file replaces the old one, behind the fence of [K8](bug-K8-superseded-execution-overwrites-file.md), only if that still has
+those bytes. Otherwise the write repeats.
 
-**Rejected.** Refusing such writes would break `to_zarr(append_dim=...)`. A file lock would let a paused worker block all writers,
-and object storage has none.
+**Rejected.** Refusing such writes would break `to_zarr(append_dim=...)`. A file lock would let a paused worker block all writers.
+Reading the chunk back after the write misses a writer that has read earlier and writes later.
 
 **Tests.** The `zarr` case of `tests/regressions/known/dask_annotations_and_chunks_are_lost.py`, and
 `tests/integration/test_dask_storage.py`.
 
-**Cost.** Those chunks pass through the store and the client.
+**Cost.** With `compute`, those chunks pass through the store and the client. A partial chunk is read twice, and the chunks of one
+such write are written in sequence: 100 chunks took 0.6 s, and 0.9 s before, on a busy machine.
 
-**What remains.** Two client processes, or two runs from `submit`, can still lose a write, as two processes with Dask's
-synchronous scheduler can. The `annotations` case is open: it needs a patch of Dask's expression classes, which was not tried.
+## Given up
+
+**Annotations.** No scheduler can get them. With Dask 2027.1, a dataframe that is built inside `dask.annotate` has the very same
+expression object as one built outside, and Dask warns that it ignores them. The pickle of `delayed(len)(array)` no longer contains
+the array's annotations. Both are built before Caravel is called, and possibly before it is imported. The `annotations` case is the
+expected failure.
+
+**Other stores.** Zarr's `Store` has no conditional write, and a subclass or a wrapper may write in its own way, so the swap cannot
+bypass it. Two clients or submitted runs can lose a write to one chunk there, as two processes with Dask's synchronous scheduler can.
+A conditional PUT through each library's own API was not tried. `test_writers_of_other_stores_may_write_parts_of_one_chunk` is the
+expected failure.

@@ -23,6 +23,10 @@ hold their manager.
 **Cost.** One listing of descriptors and 68 KiB of reads per open dataset, a `stat` per later `bind` and per open on a worker. An
 ambiguous dataset is read once in full. Not measured.
 
-**What remains.** An output has no identity, because an inode would vary its digest. A file that was renamed to an unrelated name
-is missed if the same process also has its replacement open. Two files of equal size that differ only between the samples count as
-copies. GDAL's subdataset names are not checked; the case N101 of `partly_fixed_values_differ.py` is an expected failure.
+**Outputs and subdatasets.** In an output, unread data carries the identity too. Such an output is stored durably where there is room, so
+its inode rarely matters to a recomputation, and a loaded dataset has none. The name of a GDAL subdataset is split around the first of
+the dataset's `files`. At first the comparison found the replaced file equal: GDAL's netCDF driver returns its open handle for an equal
+name. So the copy is opened by another spelling of the path.
+
+**Limits.** A file that was renamed to an unrelated name is missed if the same process also has its replacement open. Two files of
+equal size that differ only between the samples count as copies.

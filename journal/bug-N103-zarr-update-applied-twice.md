@@ -9,11 +9,21 @@
 **Fix.** `graph/dask_updates.py` collects what the graph's writers write, and searches the operands of all other calls for those
 arrays and paths. Each such read becomes a task of its own with `checkpoint=True`. That covers CSV and Parquet files too.
 
+A function can also compute its path. So in a graph that writes a Zarr array or existing local files, a task with the user's code,
+or with a value from it, is not fused with a write, and is monitored (`graph/dask_read_monitor.py`): a wrapper sees Zarr's reads from
+any store, and an audit hook Python's `open`. If it has read written data, its worker stores its output durably before the commit.
+
 **Rejected.** Checkpointing the input of the write would still let a shared ancestor, such as a mean, be recomputed from new data.
 
-**Tests.** `tests/regressions/connectors/zarr_update_applied_twice_after_worker_loss.py` and
-`tests/integration/test_dask_storage.py`.
+**Tests.** `tests/regressions/connectors/zarr_update_applied_twice_after_worker_loss.py`, the `N103` case of
+`known/partly_fixed_recovery_differs.py`, and `tests/integration/test_dask_storage.py`.
 
-**Cost.** The data that is updated in place passes through the store once. A graph with a writer is converted twice. Not measured.
+**Cost.** The data that is updated in place passes through the store once. A graph with a writer is converted twice. Each chunk from
+the user's code is one more task, and must be picklable: `map_blocks` and `to_zarr` of 256 MB took 1.0 to 1.5 s, against 1.0 s.
 
-**What remains.** A function that computes the written path at run time is not recognized as a reader.
+## Given up
+
+A computed path that is read by native code or a child process, or that names a remote file outside Zarr, is not noticed. Such a read
+passes through no Python call that a task can observe, and inotify reports neither the reader nor other machines. The only other rule
+is to checkpoint all that the user's code gives to an existing target. Then each ordinary repeat of a pipeline needs room for its whole
+output in the store, and fails without it. `test_read_in_native_code_is_checkpointed` is the expected failure.

@@ -10,9 +10,11 @@
 readers are told that the object is missing, and the worker reports itself unhealthy. Copies into the arena have threads of their
 own.
 
-**Remaining.** An executor that already reads or writes a spill file when the disk hangs is not interrupted, unless its task has a
-`timeout` and has not returned.
+While an executor uses a spill file, its worker writes a probe file every 5 s. If that hangs, the task is reported as a fault of the
+worker at once. The executor is killed, but keeps its memory until it exits, since a blocked system call can still write there.
 
-**Tests.** `hung_worker_disk_blocks_run_forever.py`, and `test_disk_threads.py`.
+**Tests.** `hung_worker_disk_blocks_run_forever.py`, `test_disk_threads.py`, and `test_task_with_a_spill_file_leaves_a_hung_disk`,
+whose hang is simulated. The probe is not synced, because a busy disk could then fail it. So a disk that accepts writes into its cache
+and blocks only reads is noticed late.
 
 **Cost.** A disk below that rate fails its tasks' attempts. One timer per second while an operation is pending.

@@ -1,17 +1,24 @@
-# N208: A copy's finalizer deletes the original's files
+# N208: a copy's finalizer deleted the original's files
 
-## Found by
+**Found by.** A model tester, on 0.4.0. A model wrote the fix.
 
-A model tester, on 0.4.0. This bug is open, and no fix has been tried.
+**Symptom.** An object that removes its files when it is collected did so in an executor, while the client still used them. A
+`TemporaryDirectory` that a task returned was gone before its reader ran.
 
-## How it showed
+**Cause.** A copy has the class's finalizer, and the same paths as the original.
 
-An object that removes its files when it is collected did so in an executor, while the client still used them.
+**Fix.** `serialization/finalizers.py` records each loaded object that has a Python `__del__`, and each such object that leaves a
+task. An audit hook raises `PermissionError` if that `__del__` removes a file or a directory, unless `tempfile` has created it since
+the load. A `weakref.finalize` with an existing path is detached when its object leaves a task.
 
-## Cause
+**Rejected.** Suppressing `__del__` loses the rows of a writer that flushes there. Protecting only the paths in the object's
+attributes misses computed ones. A weak reference alone cannot identify the copy, since the collector clears it before `__del__`.
 
-A copy has the class's finalizer, and the same paths as the original.
+**Tests.** `tests/regressions/state/copy_finalizer_deletes_files.py` and `tests/integration/test_finalizers.py`.
 
-## Test
+**Cost.** Nothing removes a returned object's files implicitly, so the user calls its `cleanup`. A `__del__` that does not catch the
+error stops at its first deletion. A process that has loaded such an object keeps an audit hook: a submission of 100,000 dataclass
+instances took 5 to 25% more CPU time after that. Those objects have new output bytes.
 
-`tests/regressions/state/copy_finalizer_deletes_files.py`, an expected failure.
+**Limits.** Native code, a child process and a remote file system raise no audit event. A library's class with its own pickling
+methods is trusted to handle copies.

@@ -10,4 +10,4 @@
 
 **Tests.** `tests/regressions/connectors/generator_of_linked_records_hangs.py`.
 
-**Cost.** A reused instance of a user's class is no longer copied.
+**Cost.** A reused object that is nested deeper is no longer copied.

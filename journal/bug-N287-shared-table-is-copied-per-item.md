@@ -11,5 +11,3 @@
 **Tests.** `tests/regressions/connectors/generator_with_shared_table_is_quadratic.py`.
 
 **Cost.** A list or dict that is refilled inside a yielded tuple arrives in its last state, as in 0.4.0.
-
-**What remains.** An array that all items share is still compared once per item.

@@ -18,4 +18,14 @@ member in place needs private attributes of each class.
 **Cost.** A new executor after each task that leaves such a file open. The next task opens the file again, so mode `"w"` truncates
 it, as it always did when two executors ran the tasks.
 
-**What remains.** A native writer of an unlisted library keeps its own buffer. The Zstandard and PyTables rows have no test.
+**Hidden writers.** A remote fsspec file has no descriptor, so `executor/hidden_writers.py` records those that are created. They
+are closed last, which uploads them. The collector does not list Arrow's streams. So once for each write-only descriptor that no Python
+stream explains, the heap is traversed for them. That takes a fraction of a second, and only if Arrow is imported; not measured.
+The Zstandard, PyTables, ORC and `simplecache` rows have no test.
+
+## Given up
+
+A writer of an unlisted class that keeps its own buffer is not flushed. It has no known method for that, so only its finalizer writes
+the buffer, and that would mean an exit of the interpreter after each task that leaves a descriptor open. The next task then opens
+the file again, and truncates it: a kept stream such as that of `test_tasks_append_through_a_kept_arrow_stream` would lose all rows
+but the last, although it is right today without a buffer. `test_unlisted_writer_is_written_out` is the expected failure.

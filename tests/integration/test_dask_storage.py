@@ -14,6 +14,7 @@ import netCDF4
 import numpy as np
 import obstore.store
 import pandas as pd
+import pyarrow.csv
 import pyarrow.fs
 import pytest
 import rasterio
@@ -330,6 +331,18 @@ def test_read_of_a_computed_path_is_checkpointed_if_it_is_written(
     stored_sizes = [task.size or 0 for task in run.list_tasks() if task.is_stored]
     assert (max(stored_sizes, default=0) > values.nbytes) == is_in_place
     assert (read_values("B") == 2).all()
+
+
+@pytest.mark.xfail(strict=True, reason="N103: a read in native code is not noticed")
+def test_read_in_native_code_is_checkpointed(client, tmp_path):
+    def read_table(name):
+        return pyarrow.csv.read_csv(os.path.join(directory, name.lower())).to_pandas() + 1
+
+    directory, table = str(tmp_path), pd.DataFrame({"area": np.zeros(50_000, int)})
+    table.to_csv(tmp_path / "a", index=False)
+    frame = dd.from_delayed([dask.delayed(read_table)("A")], table[:0])
+    (run := client.submit(frame.to_csv([tmp_path / "a"], compute=False))).result(TIMEOUT_S)
+    assert any(task.is_stored and task.size > 50_000 for task in run.list_tasks())
 
 
 def write_column(path, index):

@@ -204,6 +204,21 @@ def test_tasks_append_through_a_kept_arrow_stream(client, tmp_path):
     assert (tmp_path / "rows").read_bytes() == b"row" * 3
 
 
+@pytest.mark.xfail(strict=True, reason="N64: only its finalizer writes an unlisted writer's buffer")
+def test_unlisted_writer_is_written_out(client, tmp_path):
+    @caravel.task(retries=0)
+    def keep_writer():
+        class Writer:
+            def __del__(self):
+                os.write(descriptor, b"row")
+
+        descriptor = os.open(tmp_path / "rows", os.O_WRONLY | os.O_CREAT)
+        sys.kept_writer = Writer()
+
+    client.submit(keep_writer.bind()).result(TIMEOUT_S)
+    assert (tmp_path / "rows").read_text() == "row"
+
+
 def test_second_wrapper_of_an_open_descriptor_is_flushed(client, tmp_path):
     @caravel.task(retries=0)
     def open_descriptor():
