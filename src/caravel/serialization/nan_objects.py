@@ -45,6 +45,12 @@ class NanTable:
             self._references[id(value)] = reference, value
         return self._references[id(value)][0]
 
+    def list_unnamed_nans(self) -> list[float]:
+        """Return each NaN so far that another pickle would load as another object."""
+        nans = {key: item[1] for key, item in self._references.items()}
+        nans |= {key: item[2] for key, item in self._positions.items()}
+        return [value for key, value in nans.items() if key not in self._names]
+
     def link_column(self, column: object, items: Sequence[Any]) -> object:
         """`column` loads as a sequence of copies of the numbers `items`."""
         indices = []

@@ -128,10 +128,13 @@ PROGRAMS = {
     "N61": """
         def create_arguments():
             fill_value = float("nan")
-            return fill_value, [*map(float, range(3 if IS_CONTROL else 5000)), fill_value]
+            return fill_value, [*map(float, range(5000)), fill_value]
         def has_fill_value(fill_value, values):
             return fill_value in values
-        compare_call("N61 one argument", client, lambda pair: has_fill_value(*pair), create_arguments())
+        if IS_CONTROL:
+            compare_call("N61 one argument", client, lambda pair: has_fill_value(*pair), create_arguments())
+        else:
+            compare_call("N61 two arguments", client, has_fill_value, *create_arguments())
     """,
     "N77": """
         import enum

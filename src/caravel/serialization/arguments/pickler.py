@@ -100,6 +100,10 @@ class ArgumentPickler(CodePickler):
         items = self.objects.items()
         return {key: item for key, item in items if type(item) in (bytearray, ArrayType)}
 
+    def list_unnamed_nans(self) -> list[float]:
+        """Return those in the last argument's own pickle."""
+        return self._nans.list_unnamed_nans() if self._nans else []
+
     def list_arrays(self, part: object) -> list[Any]:
         """Return the arrays of a value for which `is_shareable` was true."""
         if is_array(part):
@@ -154,6 +158,8 @@ class ArgumentPickler(CodePickler):
     def persistent_id(self, value: Any) -> object:
         value_type: type = type(value)
         if value_type is float and value != value:
+            if call := self._replacements.get(id(value)):
+                return call
             self._nans = self._nans or NanTable(searches_globals=True)
             return self._nans.replace_nan(value)
         if value_type in NUMBER_TYPES or (

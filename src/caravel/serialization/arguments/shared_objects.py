@@ -4,8 +4,9 @@ import enum
 import functools
 import gc
 import itertools
+import operator
 import types
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from caravel.serialization.classes import has_base_class, is_frozen_dataclass
@@ -99,15 +100,34 @@ def _list_items(containers: list[Any]) -> list[Any]:
     return items
 
 
+def find_nan_paths(value: object) -> dict[int, tuple[Any, ...] | None]:
+    """Return by `id` the NaNs in `value`, each with its keys if `find_container_paths` has any."""
+    paths: dict[int, tuple[Any, ...] | None] = {}
+    containers = [value, *collect_containers(value).values()]
+    floats = [item for item in gc.get_referents(*containers) if type(item) is float]
+    if nan_ids := set(map(id, itertools.compress(floats, map(operator.ne, floats, floats)))):
+        paths, container_paths = dict.fromkeys(nan_ids), find_container_paths(value)
+        for container in containers:
+            for key, item in _iterate_items(container) if id(container) in container_paths else ():
+                if id(item) in nan_ids and type(key) in (int, str):
+                    paths[id(item)] = *container_paths[id(container)], key
+    return paths
+
+
+def _iterate_items(container: Any) -> Iterable[tuple[Any, Any]]:
+    if type(container) is dict:
+        return container.items()
+    return enumerate(container) if type(container) in (list, tuple) else ()
+
+
 def find_container_paths(value: object) -> dict[int, tuple[Any, ...]]:
     """Return by `id` the keys that lead to objects in `value`, through built-in containers."""
     paths: dict[int, tuple[Any, ...]] = {id(value): ()}
     pending: list[Any] = [value]
     for container in pending:
-        if type(container) in (dict, list, tuple):
-            for key, item in container.items() if type(container) is dict else enumerate(container):
-                is_reached = type(item) in _CONTAINER_TYPES and type(key) in (int, str)
-                if is_reached and id(item) not in paths:
-                    paths[id(item)] = *paths[id(container)], key
-                    pending.append(item)
+        for key, item in _iterate_items(container):
+            is_reached = type(item) in _CONTAINER_TYPES and type(key) in (int, str)
+            if is_reached and id(item) not in paths:
+                paths[id(item)] = *paths[id(container)], key
+                pending.append(item)
     return paths

@@ -14,6 +14,7 @@ from caravel.serialization.arguments.shared_objects import (
     Objects,
     collect_containers,
     find_container_paths,
+    find_nan_paths,
     find_shared_objects,
 )
 from caravel.serialization.canonical import SCALAR_TYPES
@@ -48,6 +49,7 @@ class ArgumentSnapshot:
         "is_repeated",
         "is_unchanged_input",
         "monitor",
+        "nan_paths",
         "object_groups",
         "parts",
         "paths",
@@ -72,6 +74,7 @@ class ArgumentSnapshot:
         self.row_links: tuple[FunctionCapture, bytes] | None = None  # If repeated.
         self.containers: Objects | None = None
         self.paths: dict[int, tuple[Any, ...]] | None = None
+        self.nan_paths: dict[int, tuple[Any, ...] | None] | None = None
         self.references: ReferenceCollector | None = None
         self.root_sets: tuple[RootSet, ...] = ()  # The code that it and its parts may refer to.
         self.error: Exception | None = None
@@ -92,7 +95,7 @@ class ArgumentSnapshot:
         return data
 
     def collect_containers(self, value: object) -> Objects:
-        """`value` is the original, here and in the next method."""
+        """`value` is the original, here and in the next methods."""
         containers = collect_containers(value) if self.containers is None else self.containers
         self.containers = containers if self.is_repeated else None
         return containers
@@ -100,6 +103,11 @@ class ArgumentSnapshot:
     def find_container_paths(self, value: object) -> dict[int, tuple[Any, ...]]:
         paths = self.paths or find_container_paths(value)
         self.paths = paths if self.is_repeated else None
+        return paths
+
+    def find_nan_paths(self, value: object) -> dict[int, tuple[Any, ...] | None]:
+        paths = find_nan_paths(value) if self.nan_paths is None else self.nan_paths
+        self.nan_paths = paths if self.is_repeated else None
         return paths
 
     def has_part(self, value: object) -> bool:
@@ -260,6 +268,15 @@ def _link_containers(
     return overrides
 
 
+def _link_nans(nans: list[float], part: Any, snapshot: ArgumentSnapshot) -> dict[int, Override]:
+    """Return overrides with which each of `nans` that `part` holds too loads as one object."""
+    paths = snapshot.find_nan_paths(part)
+    shared_nans = [item for item in nans if id(item) in paths]
+    if any(paths[id(item)] is None for item in shared_nans):
+        return {id(part): (part, None)}
+    return {id(x): (x, (get_nested_item, (part, *(paths[id(x)] or ())))) for x in shared_nans}
+
+
 def _serialize_argument(
     value: object, picklers: list[_SnapshotPickler], overrides: Collection[Override] = ()
 ) -> ArgumentSnapshot:
@@ -270,6 +287,7 @@ def _serialize_argument(
     pickler.argument_id, pickler.shares_small_collections = id(value), bool(running_task.inputs)
     references = pickler.references
     references.argument_type_name = type(value).__name__
+    nans: list[float] = []
     if not overrides and pickler.is_shareable(value):
         for array in (arrays := pickler.list_arrays(value)):
             _refuse_writable_map(array)
@@ -282,6 +300,7 @@ def _serialize_argument(
         snapshot = ArgumentSnapshot(*pickler.pickle_argument(value, overrides))
         snapshot.arrays, snapshot.object_groups = pickler.arrays, [pickler.objects]
         snapshot.has_buffers, pickler.objects = pickler.has_buffers, {}
+        nans = pickler.list_unnamed_nans() if snapshot.parts else []
     root_sets: list[RootSet | None] = []
     if not references.is_empty():
         snapshot.references, pickler.references = references, ReferenceCollector()
@@ -293,7 +312,7 @@ def _serialize_argument(
     checks.clear()
     picklers.append(pickler)
     if parts := snapshot.parts:
-        collections = []
+        collections, nan_links = [], dict[int, Override]()
         for index, part in enumerate(parts[:]):  # The copy keeps each `id` in use.
             if isinstance(part, Dependency):
                 root_sets.append(part.output_roots)
@@ -306,10 +325,15 @@ def _serialize_argument(
                     return _serialize_argument(value, picklers, overrides)
                 root_sets += parts[index].root_sets
                 snapshot.frames += parts[index].frames
+                if nans and type(part) in (dict, list, set, tuple):
+                    nan_links |= _link_nans(nans, part, parts[index])
                 if containers := parts[index].collect_containers(part):
                     collections.append((part, parts[index]))
                     snapshot.object_groups = [*snapshot.object_groups, containers]
         links = _link_containers(snapshot.object_groups, collections) if collections else {}
+        if nan_links and links.keys() <= {id(item) for item, _ in overrides}:
+            # A path may lead only into a collection that stays a part.
+            links = {key: item for key, item in nan_links.items() if item[1] is None} or nan_links
         if links and not links.keys() <= {id(item) for item, _ in overrides}:
             return _serialize_argument(value, picklers, [*links.values(), *overrides])
     if root_sets:

@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
+from caravel.serialization.arguments.shared_objects import find_nan_paths
 from caravel.serialization.canonical import NUMBER_TYPES, ValuePickler
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler
@@ -21,6 +22,7 @@ from caravel.serialization.task_state.buffers import (
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.other_threads import has_other_threads
 from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.task_state.sentinels import collect_nan_names
 from caravel.serialization.task_state.snapshot import StateSnapshot, get_instance_dict
 from caravel.serialization.task_state.state_reducers import Assignment, Call, find_state_reducer
 from caravel.serialization.tensors import HookFilter, TensorReducer
@@ -45,6 +47,10 @@ class CollectionCopy:
         snapshot = snapshot or StateSnapshot([collection])
         self.mutable_ids = snapshot.mutable_ids
         self.monitor = ChangeMonitor(snapshot)
+
+    @functools.cached_property
+    def nan_ids(self) -> set[int]:
+        return find_nan_paths(self.collection).keys() - collect_nan_names(True).keys()
 
     def is_plain_data(self) -> bool:
         references = self.references
@@ -161,8 +167,9 @@ class StatePickler(ValuePickler):
 
     def has_split_aliases(self, snapshot: StateSnapshot) -> bool:
         """Return whether an object is both in a shared collection and elsewhere in `snapshot`."""
-        *id_sets, largest = sorted(
-            [snapshot.mutable_ids, *(item.mutable_ids for item in self.copies)], key=len
-        )
+        all_id_sets = [snapshot.mutable_ids, *(item.mutable_ids for item in self.copies)]
+        if (nans := self._nans.list_unnamed_nans()) or len(self.copies) > 1:
+            all_id_sets += set(map(id, nans)), *(item.nan_ids for item in self.copies)
+        *id_sets, largest = sorted(all_id_sets, key=len)
         other_ids = set[int]().union(*id_sets)
         return len(other_ids) < sum(map(len, id_sets)) or not other_ids.isdisjoint(largest)
