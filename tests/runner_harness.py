@@ -86,7 +86,7 @@ class RunnerHarness:
     def get_shard_period(self, run_id):
         return None
 
-    def reserve_upload(self, run_id, size):
+    def reserve_upload(self, run_id, size, queued_size):
         return False
 
     def confirm_run(self, spec, on_answer):

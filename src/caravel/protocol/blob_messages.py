@@ -75,7 +75,18 @@ class Ping(Message):
     """Returns itself."""
 
 
-RequestBody = Ping | ReadChunk | FindBlobs | WriteBlobs | UploadBlob | RelayBlob | SignUpload
+class MeasureDisk(Message):
+    """Returns `DiskSpace`."""
+
+
+class DiskSpace(Message):
+    free_size: int
+    total_size: int
+
+
+RequestBody = (
+    Ping | MeasureDisk | ReadChunk | FindBlobs | WriteBlobs | UploadBlob | RelayBlob | SignUpload
+)
 
 
 class BlobRequest(Message):
@@ -152,6 +163,7 @@ BlobResult = (
     Chunk
     | BlobMissing
     | Ping
+    | DiskSpace
     | RelayFailed
     | SignedUpload
     | BlobsSaved

@@ -41,6 +41,7 @@ class OutputReference(Record):
     reader_count: int = 1  # The number of successors, or 1 if there is none.
     source_run_id: RunId | None = None  # The run that stored the output, if that is another one.
     has_globals: bool = False  # See `TaskOutput`.
+    is_unverified: bool = False  # Likewise.
 
     def __post_init__(self) -> None:
         if not 0 <= self.size <= MAX_OUTPUT_SIZE:
@@ -132,6 +133,7 @@ class TaskOutput(Record):
     drawn_mask: int = 0  # A bit for each global generator that it drew from, in the seeds' order.
     # It holds a function with the values of its globals, so only the owner and admins may read it.
     has_globals: bool = False
+    is_unverified: bool = False  # It has a type whose bytes may depend on its process.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

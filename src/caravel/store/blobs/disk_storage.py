@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
-from caravel.protocol.blob_messages import Chunk
+from caravel.protocol.blob_messages import Chunk, DiskSpace
 from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import BlobId, is_blob_intact
 from caravel.protocol.limits import MAX_TABLE_BLOB_SIZE
@@ -140,6 +140,9 @@ class DiskStorage:
 
     def open_writer(self, blob_id: BlobId, blob_size: int) -> DiskWriter:
         return DiskWriter(PartialFile(self._files, blob_id, blob_size), self._file_pool)
+
+    async def measure_disk(self) -> DiskSpace:
+        return await _run_in_pool(self._read_pool, self._files.measure_disk)
 
     async def sign_upload(self, blob_id: BlobId) -> str:
         raise BlobTransferError("this cluster has no object storage")

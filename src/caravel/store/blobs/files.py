@@ -12,7 +12,7 @@ from pathlib import Path
 
 from caravel.configuration.private_files import write_private_file
 from caravel.file_system import sync_path, write_fully
-from caravel.protocol.blob_messages import Chunk
+from caravel.protocol.blob_messages import Chunk, DiskSpace
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, MIB, MIN_FREE_BLOB_DISK_SIZE
@@ -84,6 +84,10 @@ class BlobFiles:
 
     def get_path(self, blob_id: BlobId) -> Path:
         return self._root.joinpath(get_partition_name(blob_id), blob_id.hex())
+
+    def measure_disk(self) -> DiskSpace:
+        usage = shutil.disk_usage(self._root)
+        return DiskSpace(usage.free, usage.total)
 
     def check_free_space(self, write_size: int) -> None:
         usage = shutil.disk_usage(self._root)

@@ -201,6 +201,10 @@ class BlobServer:
             return await self._reader.read_chunk(body) or messages.BlobMissing()
         principal = session.connection.principal
         assert not isinstance(body, messages.Ping)
+        if isinstance(body, messages.MeasureDisk):
+            if principal.role != "node":
+                raise BlobTransferError(f"role={principal.role!r} may not measure the disk")
+            return await self._storage.measure_disk()
         if isinstance(body, messages.RelayBlob):
             _check_write_permission(principal, [body.blob_id])
             return await self._relay_blob(session, body)

@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Protocol
 
-from caravel.protocol.blob_messages import Chunk
+from caravel.protocol.blob_messages import Chunk, DiskSpace
 from caravel.protocol.identifiers import BlobId, is_content_blob, is_output_blob
 
 FORMAT_VERSION = "v1"
@@ -58,6 +58,8 @@ class BlobStorage(Protocol):
         """Verify `blobs` and make them durable."""
 
     def open_writer(self, blob_id: BlobId, blob_size: int) -> BlobWriter: ...
+
+    async def measure_disk(self) -> DiskSpace: ...
 
     async def sign_upload(self, blob_id: BlobId) -> str:
         """Return a URL at which a PUT request saves the blob."""

@@ -242,6 +242,8 @@ class ClientGateway:
         logs = list_logs(record)[start:]
         if len(page := take_page(logs)) < len(logs):
             return messages.LogPage(page, [], is_final=False)
+        if record.status.is_final:  # A cancellation meanwhile has added them to `logs`.
+            running_logs = []
         return messages.LogPage(logs, running_logs, record.status.is_final)
 
     async def _check_owner(self, principal: Principal, run_id: str, verb: str) -> None:

@@ -53,8 +53,10 @@ class LeaderService:
         self.admission = AdmissionControl(directory, lambda: state.history.unwritten_size)
         self.admission.on_disk_full = self._transfer_leadership
         self.workers.describe_excess = self.admission.describe_excess
-        allowances = UploadAllowances(state.table, None if uses_bucket else directory)
-        self.workers.compute_upload_allowance = allowances.compute_allowance
+        self._allowances = UploadAllowances(
+            state.table, shard_index, None if uses_bucket else get_shards, raft.credentials
+        )
+        self.workers.compute_upload_allowance = self._allowances.compute_allowance
         self._raft = raft
         self._next_transfer_time = time.monotonic() + FULL_DISK_TRANSFER_INTERVAL_S
         for run_id, run in state.table.runs.items():
@@ -85,6 +87,7 @@ class LeaderService:
 
     def close(self) -> None:
         self._timer.cancel()
+        self._allowances.close()
         self.batcher.close()
         self.clients.close()
         self.peers.close()

@@ -65,8 +65,9 @@ def select_reused_outputs(
 
 
 def _can_provide_value(graph: TaskGraph, task_index: int, output: ImportedOutput) -> bool:
-    """A restore would not count toward `max_concurrency`."""
+    """A restore would not count toward `max_concurrency`, and must give the same bytes."""
     may_restore = graph.get_template(task_index).concurrency_limit is None
+    may_restore &= not output.reference.is_unverified
     return output.reference.is_readable and (may_restore or output.reference.is_durable)
 
 

@@ -203,6 +203,7 @@ class ActiveRun:
             is_stored,
             record.pending_reader_counts[task_index] or 1,
             has_globals=output.has_globals,
+            is_unverified=output.is_unverified,
         )
         self.record_commit(command, reference)
         ready_indices = self.decrement_successors(task_index, worker_id)

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import itertools
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
@@ -14,6 +14,7 @@ from caravel.protocol.executor_messages import TaskSucceeded
 from caravel.protocol.identifiers import (
     RunId,
     WorkerId,
+    get_shard_index,
 )
 from caravel.protocol.limits import (
     MAX_HEAP_OBJECT_SIZE,
@@ -86,6 +87,7 @@ class TaskRunner:
         self._packages = InstalledPackages()
         self._coroutines = CoroutineGroups()
         self._fetch_durations: defaultdict[RunId, dict[int, float]] = defaultdict(dict)
+        self._upload_sizes = Counter[int]()  # Of the unfinished uploads, by shard index.
         self._slot_held_s = self._function_s = 0.0  # Of the successful tasks outside batches.
 
     async def start(self) -> None:
@@ -192,7 +194,10 @@ class TaskRunner:
         self.events.handle_task_interrupted(execution.spec)
 
     def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
-        self._start_coroutine(spec, self._upload_output(spec, output))
+        sizes = {get_shard_index(spec.run_id): output.size}
+        self._upload_sizes.update(sizes)
+        upload = self._start_coroutine(spec, self._upload_output(spec, output))
+        upload.add_done_callback(lambda _: self._upload_sizes.subtract(sizes))
 
     async def copy_outputs(
         self, run_id: RunId, references: list[OutputReference]
@@ -279,7 +284,8 @@ class TaskRunner:
             self.events.handle_task_success(spec, output)
             return
         if not (reply.is_stable or reply.is_graph or spec.is_durable):
-            spec.is_durable = self.events.reserve_upload(spec.run_id, reply.size)
+            queued_size = self._upload_sizes[get_shard_index(spec.run_id)]
+            spec.is_durable = self.events.reserve_upload(spec.run_id, reply.size, queued_size)
         key = (spec.run_id, spec.task_index, reply.digest)
         # Once it is uploaded, the local copy of a durable output is only a cache.
         is_primary = not _needs_upload(spec, output)
@@ -323,6 +329,7 @@ class TaskRunner:
             result.digest, result.size, None, result.started_at, result.duration_s, None, log_text
         )
         output.drawn_mask, output.has_globals = result.drawn_mask, result.has_globals
+        output.is_unverified = not result.is_stable
         if required_text := spec.template.package_versions:
             output.package_versions = self._packages.describe_unpinned_versions(required_text)
         if fetch_durations := self._fetch_durations.get(spec.run_id):

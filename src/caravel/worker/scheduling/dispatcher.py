@@ -197,9 +197,9 @@ class Dispatcher:
         is_suspended = shard_index in state.suspended_shard_indices
         return None if is_suspended else state.suspension_counts[shard_index]
 
-    def reserve_upload(self, run_id: RunId, size: int) -> bool:
+    def reserve_upload(self, run_id: RunId, size: int, queued_size: int) -> bool:
         allowances, shard_index = self._state.upload_allowances, get_shard_index(run_id)
-        if has_room := size <= allowances[shard_index]:
+        if has_room := size + queued_size <= allowances[shard_index]:
             allowances[shard_index] -= size
         return has_room
 

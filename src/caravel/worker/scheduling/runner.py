@@ -14,7 +14,7 @@ class RunnerListener(Protocol):
     def get_shard_period(self, run_id: RunId) -> int | None:
         """Return a number that stays equal while the run's shard answers, and else None."""
 
-    def reserve_upload(self, run_id: RunId, size: int) -> bool:
+    def reserve_upload(self, run_id: RunId, size: int, queued_size: int) -> bool:
         """Return whether the run's shard has room for an output that need not be durable."""
 
     def confirm_run(self, spec: TaskSpec, on_answer: Callable[[bool], None]) -> None:
