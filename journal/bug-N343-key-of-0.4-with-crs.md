@@ -14,7 +14,7 @@ The hasher for stored fingerprints used the current reducers, which have gained 
 
 ## Fix
 
-That hasher skips them.
+That hasher skips them. A keyed `Bag.groupby` was refused too, because the fix of N111 wraps its grouper, so the hash now omits that wrapper.
 
 ## Test
 

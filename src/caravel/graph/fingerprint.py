@@ -11,6 +11,7 @@ import graphlib
 import hashlib
 import marshal
 import pickle
+import sys
 import types
 from collections.abc import Iterator
 from typing import Any
@@ -130,6 +131,8 @@ class _BaseHasher:
             return self.hash_value(None)
         if type(value) is VerifyingOpener:
             return self.hash_value(value.opener)
+        if type(value) is functools.partial and _is_routing_function(value.func):
+            return self.hash_value(value.args[0])  # Dask's grouper, as 0.4.0 sent it.
         if id(value) not in self._digests:
             self._digests[id(value)] = bytes(32), value  # The digest of a cyclic reference.
             self._digests[id(value)] = self._hash_object(value), value
@@ -331,6 +334,12 @@ class _GraphHasher(_BaseHasher):
         if reduction is NotImplemented:
             reduction = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
         return _convert_reduction(reduction)
+
+
+def _is_routing_function(function: object) -> bool:
+    """Its module imports Dask, which is optional."""
+    shuffles = sys.modules.get("caravel.graph.dask_shuffles")
+    return shuffles is not None and function is shuffles.compute_routing_key
 
 
 def _has_links(argument: object) -> bool:

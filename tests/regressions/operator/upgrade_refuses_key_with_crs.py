@@ -2,11 +2,13 @@
 # marks: slow
 # case: --crs
 # case: --geometry
+# case: --bag
 """After the upgrade, an unchanged program's idempotency key is refused as another graph (DUR8).
 
 The graph has a `rasterio.crs.CRS` as an argument.
 
 --geometry: the argument is a Shapely geometry with a precision grid instead.
+--bag: the graph is a `Bag.groupby(shuffle="tasks")` instead.
 --control: 0.4.0 restarts instead.
 """
 
@@ -17,13 +19,16 @@ from _upgrade import run_across_upgrade
 
 PROGRAM = """
 import sys
-import caravel, rasterio.crs, shapely
+import caravel, dask.bag, rasterio.crs, shapely
 
 value = rasterio.crs.CRS.from_epsg(32631)
 if "--geometry" in sys.argv:
     value = shapely.set_precision(shapely.box(0, 0, 1, 1), 0.1)
+graph = caravel.task(bool).bind(value)
+if "--bag" in sys.argv:
+    graph = dask.bag.range(40, npartitions=4).groupby(bool, shuffle="tasks").count()
 try:
-    run = caravel.connect().submit(caravel.task(bool).bind(value), idempotency_key="daily")
+    run = caravel.connect().submit(graph, idempotency_key="daily")
     run.result(60)
     print(f"is_repeat={run.is_repeat}")
 except caravel.IdempotencyKeyError as error:

@@ -43,7 +43,7 @@ from caravel.store.blobs.verification import BlobVerifier, check_blob
 
 try:
     from obstore import sign_async
-    from obstore.exceptions import BaseError
+    from obstore.exceptions import BaseError, PermissionDeniedError, UnauthenticatedError
     from obstore.store import S3Store
 except ImportError as error:
     raise ConfigurationError(
@@ -299,7 +299,7 @@ class ObjectStorage:
     """A `BlobStorage`. It needs listings that include every completed write, as S3's do."""
 
     def __init__(self, bucket: S3Store, ledger: LedgerView, host: BlobHost) -> None:
-        self.access_problem: str | None = None  # The bucket accepts objects, but hides them.
+        self.access_problem: str | None = None  # The bucket refuses the key, or hides objects.
         self._bucket = bucket
         self._probe: asyncio.Task[OSError | None] | None = None
         self._queued_blob_count = 0
@@ -351,6 +351,7 @@ class ObjectStorage:
             with _translate_errors():
                 await self._bucket.put_async(key, _PROBE_DATA)
         except OSError as error:
+            await self._check_access_key(key)
             return error
         try:
             with _translate_errors():
@@ -370,6 +371,17 @@ class ObjectStorage:
                 await self._bucket.delete_async(key)
         self.access_problem = None
         return None
+
+    async def _check_access_key(self, key: str) -> None:
+        """A bucket that is down, or that refuses only writes, is no fault of this replica."""
+        try:
+            with _translate_errors():
+                await self._bucket.get_async(key)
+        except OSError as error:
+            if isinstance(error.__cause__, PermissionDeniedError | UnauthenticatedError):
+                self.access_problem = (
+                    f"the bucket refuses the access key of `credentials_file`: {error.strerror}"
+                )
 
     async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
         async def write_blob(blob_id: BlobId) -> None:
