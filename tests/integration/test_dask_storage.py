@@ -305,7 +305,16 @@ def test_only_reads_of_written_data_are_checkpointed(tmp_path, prepare_update, i
     assert bool(list_checkpointed_functions(graph)) == is_in_place
 
 
-@pytest.mark.parametrize("is_in_place", [False])
+def measure_checkpoint_size(client, write):
+    """Only a run that has not completed keeps its checkpoints."""
+    with dask.annotate(retries=0):
+        run = client.submit(dask.delayed(lambda _: 1 / 0)(write))
+    with pytest.raises(caravel.RunFailedError, match="ZeroDivisionError"):
+        run.result(TIMEOUT_S)
+    return max((task.size for task in run.list_tasks() if task.is_stored), default=0)
+
+
+@pytest.mark.parametrize("is_in_place", [True, False])
 @pytest.mark.parametrize("writer_name", ["zarr", "csv"])
 def test_read_of_a_computed_path_is_checkpointed_if_it_is_written(
     client, tmp_path, writer_name, is_in_place
@@ -327,9 +336,7 @@ def test_read_of_a_computed_path_is_checkpointed_if_it_is_written(
         write = da.store(array, target, lock=False, compute=False)
     else:
         write = dd.from_dask_array(array, ["area"]).to_csv([path], compute=False)
-    (run := client.submit(write)).result(TIMEOUT_S)
-    stored_sizes = [task.size or 0 for task in run.list_tasks() if task.is_stored]
-    assert (max(stored_sizes, default=0) > values.nbytes) == is_in_place
+    assert (measure_checkpoint_size(client, write) > values.nbytes) == is_in_place
     assert (read_values("B") == 2).all()
 
 
@@ -341,8 +348,8 @@ def test_read_in_native_code_is_checkpointed(client, tmp_path):
     directory, table = str(tmp_path), pd.DataFrame({"area": np.zeros(50_000, int)})
     table.to_csv(tmp_path / "a", index=False)
     frame = dd.from_delayed([dask.delayed(read_table)("A")], table[:0])
-    (run := client.submit(frame.to_csv([tmp_path / "a"], compute=False))).result(TIMEOUT_S)
-    assert any(task.is_stored and task.size > 50_000 for task in run.list_tasks())
+    write = frame.to_csv([tmp_path / "a"], compute=False)
+    assert measure_checkpoint_size(client, write) > 50_000
 
 
 def write_column(path, index):

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import threading
 import time
 
 import pytest
@@ -11,6 +12,7 @@ import uvloop
 from caravel.protocol.identifiers import build_output_blob_id, generate_run_id, is_blob_intact
 from caravel.protocol.limits import MAX_CACHED_FUNCTION_COUNT, MIB
 from caravel.protocol.placement import TaskEstimate
+from caravel.worker.data import disk_threads, spill
 from tests.runner_harness import open_harness
 from tests.support import wait_until_async
 
@@ -103,6 +105,27 @@ def test_corrupt_spill_file_interrupts_its_reader(run_scenario, tmp_path):
         assert await harness.events.get() == ("fetched", [source])
 
     run_scenario(check_interruption)
+
+
+def test_task_with_a_spill_file_leaves_a_hung_disk(run_scenario, tmp_path, monkeypatch):
+    """The task stands for one that is blocked in a page fault of its mapped input."""
+
+    async def check_failure(harness):
+        source = await harness.produce_output(harness.build_spec(lambda: bytes(12 * MIB)))
+        spec = harness.build_spec(lambda _: (marker_path.touch(), time.sleep(60)), [source])
+        await harness.start_task(spec)
+        await wait_until_async(marker_path.exists)
+        monkeypatch.setattr(disk_threads, "DISK_TIMEOUT_S", 0.0)
+        monkeypatch.setattr(spill.SpillDirectory, "_write_file", lambda *_: is_repaired.wait())
+        try:
+            kind, failure = await harness.events.get()
+        finally:
+            is_repaired.set()
+        assert (kind, failure.kind) == ("failure", "worker_fault")
+
+    marker_path, is_repaired = tmp_path / "is_running", threading.Event()
+    monkeypatch.setattr(spill, "PROBE_INTERVAL_S", 0.05)
+    run_scenario(check_failure)
 
 
 def test_copied_output_is_not_evicted(run_scenario, fork_server, tmp_path):

@@ -116,10 +116,13 @@ def stabilize_grouper(operand: Any) -> Any:
 
 def fill_buffer(write: Callable[..., object], *arguments: Any) -> ShuffleBuffer:
     buffer = ShuffleBuffer()
-    if getattr(write, "__module__", "") == "dask.bag.core":
-        arguments = functools.partial(compute_routing_key, arguments[0]), *arguments[1:]
     write(*arguments[:_WRITER_BUFFER_INDEX], buffer, *arguments[_WRITER_BUFFER_INDEX:])
     return buffer
+
+
+def fill_bag_buffer(write: Callable[..., object], grouper: Any, *arguments: Any) -> ShuffleBuffer:
+    """A bag's shuffle in a run of 0.4.0 calls `fill_buffer`, and must keep that routing."""
+    return fill_buffer(write, functools.partial(compute_routing_key, grouper), *arguments)
 
 
 def merge_buffers(indices: range, *buffers: ShuffleBuffer) -> ShuffleBuffer:
@@ -151,7 +154,8 @@ def replace_disk_shuffles(editor: GraphEditor, classifier: OperandClassifier) ->
     for key, task in sorted(tasks[OperandKind.SHUFFLE_WRITE].items(), key=_get_partition_index):
         arguments = list(task.args)
         writer_keys[editor.find_argument_key(arguments.pop(_WRITER_BUFFER_INDEX))].append(key)
-        editor.entries[key] = Task(key, fill_buffer, task.func, *arguments)
+        fill = fill_bag_buffer if task.func.__module__ == "dask.bag.core" else fill_buffer
+        editor.entries[key] = Task(key, fill, task.func, *arguments)
     for store_key, keys in buffer_keys.items():
         size = max(max(keys) + 1, len(writer_keys[store_key]), 2)
         stage_count = math.ceil(math.log(size, MAX_SHUFFLE_BRANCH_COUNT))

@@ -1,5 +1,5 @@
 # case: K41 known-issue: K41
-# case: N103 known-issue: N103
+# case: N103
 # marks: slow
 """K41 and N103: the crash of a worker fails a run, or applies an update in place twice.
 

@@ -1,5 +1,6 @@
 """Collects the code and inputs of a task, and pins those that an executor maps."""
 
+import asyncio
 from collections.abc import Sequence
 
 from caravel.protocol.executor_messages import DataSource, FileRange
@@ -17,6 +18,7 @@ class PinnedExecution(Execution):
     pinned_objects: Sequence[StoredObject] = ()
     output_buffer: Buffer | None = None
     submitted_at: float = 0.0
+    disk_monitor: asyncio.Task[None] | None = None  # Set if it uses a spill file.
 
     def release_output_buffer(self) -> None:
         if self.output_buffer is not None:

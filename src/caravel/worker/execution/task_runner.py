@@ -264,6 +264,8 @@ class TaskRunner:
     def handle_execution_success(
         self, execution: PinnedExecution, reply: TaskSucceeded, log_text: str
     ) -> None:
+        if execution.disk_monitor is not None:
+            execution.disk_monitor.cancel()
         if execution.pinned_objects:
             self._store.unpin_objects(execution.pinned_objects)
         if execution.submitted_at:
@@ -283,6 +285,7 @@ class TaskRunner:
             output.inline_data = data
             self.events.handle_task_success(spec, output)
             return
+        spec.is_durable |= reply.needs_checkpoint
         if not (reply.is_stable or reply.is_graph or spec.is_durable):
             queued_size = self._upload_sizes[get_shard_index(spec.run_id)]
             spec.is_durable = self.events.reserve_upload(spec.run_id, reply.size, queued_size)
@@ -317,6 +320,8 @@ class TaskRunner:
         return False
 
     def handle_execution_failure(self, execution: PinnedExecution, failure: TaskFailure) -> None:
+        if execution.disk_monitor is not None:
+            execution.disk_monitor.cancel()
         self._store.unpin_objects(execution.pinned_objects)
         execution.release_output_buffer()
         if failure.kind != "cancelled":
@@ -408,6 +413,7 @@ class TaskRunner:
     def _verify_and_submit(self, execution: PinnedExecution) -> None:
         async def verify_inputs() -> None:
             if await self._store.verify_spilled(execution.pinned_objects):
+                self._monitor_disk(execution)
                 self._pool.submit_execution(execution)
             else:
                 self._store.unpin_objects(execution.pinned_objects)
@@ -420,6 +426,22 @@ class TaskRunner:
 
         self._start_coroutine(execution.spec, verify_inputs()).add_done_callback(unpin_if_cancelled)
 
+    def _monitor_disk(self, execution: PinnedExecution) -> None:
+        """An executor that is blocked on a spill file may outlive SIGKILL, so it keeps its pins."""
+
+        async def report_hang() -> None:
+            while True:
+                error = await self._store.spill.wait_for_hang()
+                if execution.executor is not None and execution.abort_failure is None:
+                    break
+            message = f"the task uses a spill file, and its worker's disk hangs: {error.strerror}"
+            self._pool.abort_execution(execution, TaskFailure("cancelled", "TimeoutError", message))
+            failure = TaskFailure("worker_fault", "TimeoutError", message)
+            self.events.handle_task_failure(execution.spec, failure)
+
+        if execution.disk_monitor is None:
+            execution.disk_monitor = self._start_coroutine(execution.spec, report_hang())
+
     async def _report_failure(self, spec: TaskSpec, failure: TaskFailure) -> None:
         self.events.handle_task_failure(spec, failure)
 
@@ -431,6 +453,8 @@ class TaskRunner:
             buffer.release()
         else:
             execution.output_buffer = buffer
+            if buffer.path is not None:
+                self._monitor_disk(execution)
             self._pool.send_destination(execution, get_file_range(buffer))
 
     async def _allocate_spill_file(self, execution: PinnedExecution, size: int) -> None:
