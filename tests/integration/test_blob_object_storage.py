@@ -17,10 +17,11 @@ from caravel.protocol.errors import BlobTransferError, ClusterUnavailableError, 
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.limits import MIB
 from caravel.store.blobs import object_storage
+from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.object_storage import ObjectWriter, open_bucket
 from caravel.transport.credentials import issue_credentials
-from tests.blob_shard import generate_blob, open_blob_shard, run_in_event_loop
+from tests.blob_shard import RUN_ID, generate_blob, open_blob_shard, run_in_event_loop
 from tests.s3_proxy import open_proxy
 from tests.s3_server import S3Server
 from tests.support import wait_until, wait_until_async
@@ -217,6 +218,20 @@ async def test_user_gets_no_signed_url(tmp_path, s3_server):
         with pytest.raises(BlobTransferError, match="may not upload to the bucket"):
             await link.send_request(SignUpload(compute_content_blob_id(b"code")), 60)
         link.close()
+
+
+@run_in_event_loop
+async def test_each_user_uploads_a_literal_for_a_token(tmp_path, s3_server):
+    blob_id = compute_content_blob_id(data := generate_blob(6 * MIB)[1])
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        for name in ("ada", "bob"):
+            client = BlobClient(
+                [shard.addresses], issue_credentials(shard.config.credentials, name)
+            )
+            shard.commit_blobs([blob_id], await client.upload_blobs(0, {blob_id: data}, 60))
+            [token] = client.list_read_tokens([blob_id])
+            assert await client.read_blob(RUN_ID, blob_id, 60, read_token=token) == data
+            client.close()
 
 
 SERVICE_OPTIONS = {

@@ -30,7 +30,7 @@ def build_builtin_values():
         *(collections.defaultdict(list, a=[1]), types.SimpleNamespace(a=1), array.array("d", [1])),
         *([math.nan, float("nan")], [math.nan, 1.0] * 99, [int, type(None)], KeyError("a")),
         *(FileNotFoundError(2, "a", "b"), ExceptionGroup("a", [ValueError(1)])),
-        types.MappingProxyType({"a": 1}),
+        *(types.MappingProxyType({"a": 1}), {"a": 1}.keys(), io.BytesIO(b"a"), now.timetuple()),
     ]
 
 
@@ -88,6 +88,7 @@ def build_pandas_values():
         *map(frame.set_index, frame.columns.drop("sparse")),
         *(pd.date_range("2020", periods=2, freq=x) for x in ("h", "B", "W", "MS", "QS", "15min")),
         *(times[0], times[1] - times[0], pd.NaT, pd.NA, pd.Period("2020"), pd.Interval(0, 1)),
+        pd.DateOffset(months=1),
         times.tz_localize(pytest.importorskip("dateutil.tz").tzoffset("a", 60)),
     ]
 
@@ -143,6 +144,12 @@ def build_raster_values():
         *(rasterio.CRS.from_epsg(4326), rasterio.CRS.from_proj4("+proj=laea +lat_0=5")),
         *(rasterio.Affine.scale(2), rasterio.coords.BoundingBox(0, 0, 1, 1)),
     ]
+
+
+def build_rioxarray_values():
+    xr, _ = pytest.importorskip("xarray"), pytest.importorskip("rioxarray")
+    raster = xr.DataArray([[1.0, 2], [3, 4]], {"y": [1.0, 2], "x": [1.0, 2]}, name="a")
+    return [x.rio.write_crs(4326).rio.write_transform() for x in (raster, raster.to_dataset())]
 
 
 def build_polars_values():

@@ -30,6 +30,7 @@ from caravel.serialization.restricted.reader_classes import (
 )
 
 _DATA_NAMES = {
+    "_io": "BytesIO StringIO",
     "array": "array _array_reconstructor",
     "builtins": "bool bytearray bytes complex dict float frozenset int list map range set slice "
     "str tuple zip",
@@ -40,13 +41,15 @@ _DATA_NAMES = {
     "ipaddress": "IPv4Address IPv4Network IPv6Address IPv6Network",
     "itertools": "starmap",
     "pathlib": "Path PosixPath PurePosixPath PureWindowsPath",
+    "time": "struct_time",
     "uuid": "UUID",
     "caravel": "build_arrow_buffer build_masked_array build_memory_view build_read_only_view "
     "build_record_array build_scalar load_dates load_datetimes load_dicts load_interleaved "
     "load_geometry load_linked_column load_nan load_rows load_scalars load_storage wrap_storage",
     "affine": "Affine",
     "cftime": "_create_datetime",
-    "dateutil": "tzlocal tzoffset tzutc",
+    "cloudpickle": "_make_dict_items _make_dict_keys _make_dict_values",
+    "dateutil": "relativedelta tzlocal tzoffset tzutc",
     "geopandas": "GeoDataFrame GeoSeries GeometryArray GeometryDtype",
     "numpy": "MaskedConstant _convert_to_stringdtype_kwargs",
     "pandas": "BlockIndex BlockManager BlockPlacement DataFrame IntIndex Interval Period Series "
@@ -61,6 +64,7 @@ _DATA_NAMES = {
     "pyproj": "CRS",
     "pytz": "FixedOffset _UTC _p",
     "rasterio": "BoundingBox CRS Window",
+    "rioxarray": "RasterArray RasterDataset",
     "scipy": "",
     "shapely": "_unpickle_linearring from_wkb set_precision",
     "torch": "Size _rebuild_parameter _rebuild_tensor_v2",
@@ -81,7 +85,14 @@ _CONSTANT_TYPE_NAMES = {"builtins": "ellipsis", "pandas": "NAType", "torch": "dt
 # A pickle selects no module to import: some, such as a `__main__`, act at their import.
 _IMPORTED_NAMES = {
     *_DATA_NAMES,
-    *("PIL.Image", "dateutil.tz", "numpy.ma", "numpy.rec", "scipy.sparse"),
+    *(
+        "PIL.Image",
+        "dateutil.relativedelta",
+        "dateutil.tz",
+        "numpy.ma",
+        "numpy.rec",
+        "scipy.sparse",
+    ),
     *(f"caravel.serialization.{x}" for x in ("array_memory", "arrays", "buffer_views")),
 }
 _MARSHAL_HEADER = struct.Struct("<cI")

@@ -59,6 +59,11 @@ def _is_plain_base(cls: type) -> bool:
 
 
 def _is_generated(method: object) -> bool:
-    """A frozen dataclass with slots has these two."""
+    """`dataclasses` and `attrs` add these to a class with slots."""
     name = getattr(method, "__name__", None) if callable(method) else None
-    return name in ("_dataclass_getstate", "_dataclass_setstate")
+    return name in (
+        "_dataclass_getstate",
+        "_dataclass_setstate",
+        "slots_getstate",
+        "slots_setstate",
+    )
