@@ -1,6 +1,7 @@
 """A restricted load returns data as an ordinary one does, and refuses whatever could run code."""
 
 import collections
+import contextlib
 import dataclasses
 import enum
 import functools
@@ -9,6 +10,7 @@ import marshal
 import operator
 import pathlib
 import pickle
+import subprocess
 import sys
 import types
 import typing
@@ -19,6 +21,7 @@ import pytest
 
 from caravel.serialization.arrays import build_array, build_transposed_array
 from caravel.serialization.columns import load_dict_items
+from caravel.serialization.exceptions import PortableException
 from caravel.serialization.identity.pickles import PickleHasher
 from caravel.serialization.instances import create_object, fill_object, set_raw_attributes
 from caravel.serialization.reducers import _create_code
@@ -152,3 +155,18 @@ def test_hash_of_stored_code_calls_no_other_function(tmp_path):
     data = serialize_reduction(_Call(_create_code, (_Call(pathlib.Path.touch, (tmp_path / "a",)),)))
     assert len(PickleHasher().hash_bytes(data)) == 32
     assert not (tmp_path / "a").exists()
+
+
+def test_new_process_loads_every_sample(tmp_path):
+    """A pickle imports only listed modules, so each builder's module must be among them."""
+    values = [PortableException(KeyError("a"), bool)]
+    for build_values in SAMPLE_BUILDERS:
+        with contextlib.suppress(pytest.skip.Exception):
+            values += build_values()
+    (tmp_path / "value").write_bytes(serialize(values))
+    script = (
+        "from caravel.serialization.restricted.loader import load_restricted_value; import sys;"
+        "print(len(load_restricted_value(open(sys.argv[1], 'rb').read())))"
+    )
+    output = subprocess.check_output([sys.executable, "-c", script, tmp_path / "value"])
+    assert int(output) == len(values)

@@ -94,6 +94,7 @@ _IMPORTED_NAMES = {
         "scipy.sparse",
     ),
     *(f"caravel.serialization.{x}" for x in ("array_memory", "arrays", "buffer_views")),
+    "caravel.serialization.exceptions",
 }
 _MARSHAL_HEADER = struct.Struct("<cI")
 
