@@ -18,7 +18,11 @@ import caravel
 
 
 def is_loss_reported(cluster):
-    return all("no replica has" in (row["problem"] or "") for row in cluster.list_replicas())
+    return all(
+        row["state"] != "unverified" and "no replica has" in (row["problem"] or "")
+        for _ in range(2)
+        for row in cluster.list_replicas()
+    )
 
 
 def main():
@@ -27,13 +31,13 @@ def main():
         cluster.start_worker()
         with caravel.connect(cluster.cluster_file) as client:
             small_run = client.submit(caravel.task(abs).bind(-7))
-            client.submit(caravel.task(os.urandom).bind(20_000_000)).wait(60)
+            client.submit(caravel.task(os.urandom).bind(200_000_000)).wait(60)
             cluster.wait_until_healthy()
             for machine in machines:
                 machine.stop_replica()
                 machine.remove_marker()
                 (path,) = machine.replica_directory.glob("blobs/v1/??/*")
-                path.unlink() if IS_CONTROL else os.truncate(path, 19_000_000)
+                path.unlink() if IS_CONTROL else os.truncate(path, 190_000_000)
             for machine in machines:
                 machine.start_replica()
             try:

@@ -28,6 +28,7 @@ from caravel.store.history import database, scrub, usage_tables
 from caravel.store.history.database import ChangeSet, DetailColumn, RunRow
 from caravel.store.history.export import HistoryExport
 from caravel.store.history.search import matches_search
+from caravel.store.history.timed_thread import TimedThread
 from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error, is_io_error
 from caravel.store.sqlite_space import has_room, is_full_disk_error, shrink_file
 
@@ -119,10 +120,10 @@ class RunHistory:
         self._write_connection = self._open_connection()
         self.open_files = {path: path.stat() for path in (self._path, Path(f"{self._path}-wal"))}
         # A search can scan a whole index, and must not delay the reads of results.
-        self._searcher = self._resources.enter_context(ThreadPoolExecutor(1, "history-search"))
-        self._reader = self._resources.enter_context(ThreadPoolExecutor(1, "history-reader"))
-        self._usage_reader = self._resources.enter_context(ThreadPoolExecutor(1, "history-usage"))
-        self._writer = self._resources.enter_context(ThreadPoolExecutor(1, "history-writer"))
+        self._searcher = self._resources.enter_context(TimedThread("history-search"))
+        self._reader = self._resources.enter_context(TimedThread("history-reader"))
+        self._usage_reader = self._resources.enter_context(TimedThread("history-usage"))
+        self._writer = self._resources.enter_context(TimedThread("history-writer"))
         self._checker = self._resources.enter_context(ThreadPoolExecutor(1, "history-check"))
         self._resources.callback(self._check_connection.interrupt)
 
@@ -271,6 +272,12 @@ class RunHistory:
                 f"cannot rebuild the indices of {self._path}: {error}; once the other replicas "
                 "are healthy, start this one on an empty directory"
             )
+
+    def measure_call_durations_s(self) -> tuple[float, float]:
+        """Return the age of the running read of runs, and of the oldest scan or write."""
+        other_threads = self._searcher, self._usage_reader, self._writer
+        durations_s = map(TimedThread.measure_call_duration_s, other_threads)
+        return self._reader.measure_call_duration_s(), max(durations_s)
 
     @property
     def unwritten_size(self) -> int:

@@ -13,6 +13,7 @@ from caravel.store.leader.address_exchange import AddressExchange
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.client_gateway import ClientGateway
+from caravel.store.leader.disk_watchdog import DiskWatchdog
 from caravel.store.leader.output_imports import OutputCopier
 from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.submissions import RunSubmissions
@@ -58,6 +59,7 @@ class LeaderService:
         )
         self.workers.compute_upload_allowance = self._allowances.compute_allowance
         self._raft = raft
+        self._disk_watchdog = DiskWatchdog(raft, state.history)
         self._next_transfer_time = time.monotonic() + FULL_DISK_TRANSFER_INTERVAL_S
         for run_id, run in state.table.runs.items():
             self.admission.add_saved_run(run_id, run.record.header.user, run.record.plan)
@@ -93,7 +95,7 @@ class LeaderService:
         self.peers.close()
 
     def _transfer_leadership(self) -> None:
-        """Let another replica lead, so that one full disk does not refuse the shard's runs."""
+        """Let another replica lead, so that one full or hung disk does not stop the shard."""
         if (now := time.monotonic()) >= self._next_transfer_time:
             self._next_transfer_time = now + FULL_DISK_TRANSFER_INTERVAL_S
             self._raft.transfer_leadership(None)
@@ -123,4 +125,6 @@ class LeaderService:
         self.workers.handle_tick()
         self._exchange_backlogs()
         self._addresses.send_due_report()
+        if self._disk_watchdog.detect_hang():
+            self._transfer_leadership()
         self.batcher.propose_batches()
