@@ -17,5 +17,11 @@ the side effects of tasks whose children never use the library.
 **Cost.** About 12 s and one crash attempt per hang. A few reads of `/proc` per second for each long task in an executor with
 threads.
 
-**What remains.** The detection needs `/proc/PID/wchan` and `children`. A child that spins or wakes periodically is not detected.
-OpenMP was not tried.
+**Other libraries.** A fork also hung after obstore, and after GDAL's compression threads. DuckDB, PyArrow, Zarr, Numba and SciPy's FFT did
+not. For any library, a child now counts as deadlocked if all its threads wait on private futexes without a timeout, since only its own
+threads can end those. The case `K49_obstore` shows it. The detection needs `wchan`, `syscall` and `children` in `/proc/PID`.
+
+## Given up
+
+A child that spins or wakes periodically, as one that polls its own stuck thread, cannot be told from one that makes progress. Counting any
+waiting child was the first version, and killed pools that waited for a program. The case `K49_polling` is an expected failure.

@@ -15,3 +15,9 @@ if the object is in an `lru_cache`. Repeating such calls is what 0.4.0 ended.
 **Tests.** `unfinished_run_with_unpicklable_global.py`, with an expected failure for the remaining case.
 
 **Cost.** None.
+
+## Given up
+
+No fix exists for a top level with an effect. A run of 0.3.0 stores neither the module's classes nor the settings of its connections, so only
+that top level can create them. Running it repeats its effects in every executor, which destroyed data in 0.3.0. The run fails with the line
+and the remedy instead.

@@ -10,9 +10,13 @@
 ## The remaining form
 
 At the first item that shares an object with the globals, `map` takes a snapshot of each global. A later item is linked to the first copy
-if the globals that hold its objects are unchanged. If the iterator changes one of those, one object cannot have both the item's content and
-the first copy's. Such an item is still bound again, which gives the direct call's value. Refusing it broke a program that is right today.
-The same holds for an item with arrays, which may be views of a changed global.
+if the globals that hold its objects are unchanged.
 
 The tests are the case K79 of `partly_fixed_state_differs.py`, and `map_with_an_iterator_that_changes_an_object`. The cost is a second
 snapshot of the globals for such a `map`. Not measured.
+
+## Given up
+
+If the iterator changes the global that holds an item's object, that object may differ from the first copy's, and cannot have both contents.
+Such an item is still bound again, which gives the direct call's value. So is an item with arrays, which may be views of a changed global.
+Refusing them was tried, and broke a program that is right today. The case K79_same_global is an expected failure.

@@ -14,6 +14,7 @@
 The search has no limit for a new result. It covers each result once, and later visits only the containers that held an alias. For up to 1,024
 entries it also repeats the first 4,096 objects, in case a task has stored a global in an older result. The tests are the case N54 of
 `partly_fixed_state_differs.py`, and `cached_results_that_hold_globals_are_kept` in `tests/programs/task_state.txt`.
+The first reload takes about 20 µs per entry. 300 tasks that changed a global beside 200,000 entries took 17 s instead of 5 s on a busy machine.
 
 ## Cached functions that change the state
 
@@ -24,6 +25,7 @@ A model found these while it fixed N269:
 
 `SharedCache` now compares the state around each of its first eight misses in a run. If a call has changed it, the cache is cleared before
 each task. Objects of libraries are compared by their pickles, so that the caches which a read of a dataframe fills do not count.
-A function whose first effect is in a later miss is not detected. `cached_loader_changes_the_state` is the test.
+`cached_loader_changes_the_state` is the test. A function whose first effect is in a later miss is not detected, since a snapshot for every
+miss would make a memoized function quadratic. That is still open, and the case N54_late_effect shows it.
 
 The cost is up to eight snapshots per cached function, run and executor. A loader that changes a global, even a counter, runs for each task.

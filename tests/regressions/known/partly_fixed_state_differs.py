@@ -2,14 +2,19 @@
 # case: K28
 # case: K31
 # case: K79
+# case: K79_same_global known-issue: K79
 # case: N54
+# case: N54_late_effect known-issue: N54
 # case: N56
+# case: N56_short_thread known-issue: N56
 # case: N70
 # case: N70_later_task
 # case: N90
 # case: N91 known-issue: N91
 # case: N186 known-issue: N186
 # case: N269
+# case: N269_method
+# case: N269_set known-issue: N269
 # marks: slow
 """The remaining forms of partly fixed bugs, in which a task gets the wrong state.
 
@@ -75,6 +80,81 @@ PROGRAMS = {
                 yield {"bands": list(BANDS) if IS_CONTROL else BANDS}
         got = get_outcome(lambda: client.submit(read_scale.map(iterate_jobs())).result(TIMEOUT_S))
         report_case("K79 iterator that changes a global dict", [1, 1, 1], got)
+    """,
+    "K79_same_global": """
+        SETTINGS = {"scale": 1, "bands": ["red"]}
+        @caravel.task
+        def read_scale(job):
+            return SETTINGS["scale"]
+        def iterate_jobs():
+            for SETTINGS["scale"] in 1, 2, 3:
+                yield {"bands": ["red"] if IS_CONTROL else SETTINGS["bands"]}
+        got = get_outcome(lambda: client.submit(read_scale.map(iterate_jobs())).result(TIMEOUT_S))
+        report_case("K79 iterator that changes the global of its items", [1, 1, 1], got)
+    """,
+    "N54_late_effect": """
+        import functools
+        TABLE = {}
+        @functools.cache
+        def load_entry(index):
+            if index == (0 if IS_CONTROL else 20):
+                TABLE["gain"] = 2
+        def read_table(_):
+            list(map(load_entry, range(21)))
+            return len(TABLE)
+        got = get_outcome(lambda: client.submit(caravel.task(read_table).map("abc")).result(TIMEOUT_S))
+        report_case("N54 first effect in the 21st miss", [1, 1, 1], got)
+    """,
+    "N56_short_thread": """
+        import threading
+        def increment_count():
+            VALUES[0] += 1
+        class ChangingValue:
+            def __reduce__(self):
+                if not IS_CONTROL:  # As a native library's callback, it starts and ends in a pickle.
+                    (thread := threading.Thread(target=increment_count)).start()
+                    thread.join()
+                return int, ()
+        VALUES = [0, ChangingValue()]
+        read_first = caravel.task(lambda: VALUES[0])
+        nodes = [read_first.bind() for _ in range(2)]  # Keeps the copies of the globals alive.
+        count = read_first()
+        got = get_outcome(lambda: client.submit(read_first.bind()).result(TIMEOUT_S) >= count)
+        report_case("N56 thread that exists only during the pickle", True, got)
+    """,
+    "N269_method": """
+        import functools, uuid
+        class Model:
+            def get_rows(self):
+                return self.rows
+        MODEL = Model()
+        @functools.cache
+        def load_model():
+            return MODEL.get_rows, uuid.uuid4().hex
+        def append_row(row):
+            MODEL.rows = [row]
+            assert load_model()[0]() == [row]
+            return load_model()[1]
+        run = client.submit(caravel.task(append_row).map(range(4)))
+        got = get_outcome(lambda: len(set(run.result(TIMEOUT_S))))
+        report_case("N269 load count of a global's method", 1, got, allows_refusal=False)
+    """,
+    "N269_set": """
+        import functools, uuid
+        class Model:
+            gain = 1
+            def __init__(self):
+                self.rows = []
+        MODEL = Model()
+        @functools.cache
+        def load_models():
+            return (list if IS_CONTROL else frozenset)([MODEL]), uuid.uuid4().hex
+        def append_row(row):
+            MODEL.rows.append(row)
+            return load_models()[1]
+        run = client.submit(caravel.task(append_row).map(range(4)))
+        got = get_outcome(lambda: len(set(run.result(TIMEOUT_S))))
+        report_case("N269 load count of a set that holds a global", 1, got, allows_refusal=False)
     """,
     "N54": """
         import functools

@@ -1,5 +1,7 @@
 # case: K48
 # case: K49
+# case: K49_obstore
+# case: K49_polling known-issue: K49
 # case: K50
 # marks: slow
 """K48, K49 and K50: runs that neither complete nor fail. Each case has its own cluster.
@@ -28,13 +30,13 @@ import caravel
 WAIT_TIMEOUT_S = 90
 
 
-def describe_end(label, run):
+def describe_end(label, run, timeout_s=WAIT_TIMEOUT_S):
     try:
-        print(f"{label}: {run.wait(WAIT_TIMEOUT_S).value}")
+        print(f"{label}: {run.wait(timeout_s).value}")
         return None
     except caravel.RunTimeoutError:
         print(
-            f"{label}: not final after {WAIT_TIMEOUT_S=}, stall_reason={run.get_info().stall_reason!r}"
+            f"{label}: not final after {timeout_s=}, stall_reason={run.get_info().stall_reason!r}"
         )
         return label
 
@@ -73,6 +75,34 @@ def check_fork():
         return describe_end("K49 fork after Polars", run)
 
 
+def read_object_size(*_):
+    from obstore.store import LocalStore
+
+    return LocalStore("/").head(os.__file__.lstrip("/"))["size"]
+
+
+def wait_with_progress_checks():
+    future = ThreadPoolExecutor(1).submit(read_object_size)
+    while not future.done():
+        time.sleep(0.1)
+    return future.result()
+
+
+def call_in_child(function, *_):
+    child = multiprocessing.get_context("fork").Process(target=function)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+
+
+def check_fork_after_obstore(function, timeout_s):
+    with start_cluster(slots=1) as (cluster, _), cluster.connect() as client:
+        first = caravel.task(int if IS_CONTROL else read_object_size).bind()
+        run = client.submit(caravel.task(call_in_child).bind(function, first))
+        label = describe_end("K49 fork after obstore", run, timeout_s)
+        return label or run.result()
+
+
 def check_lost_blob():
     with start_cluster(workers=0) as (cluster, _), cluster.connect() as client:
         run = client.submit(caravel.task(len).bind(os.urandom(1_000_000)))
@@ -92,4 +122,6 @@ def check_lost_blob():
 
 if __name__ == "__main__":
     checks = {"K48": check_nested_runs, "K49": check_fork, "K50": check_lost_blob}
+    checks["K49_obstore"] = lambda: check_fork_after_obstore(read_object_size, WAIT_TIMEOUT_S)
+    checks["K49_polling"] = lambda: check_fork_after_obstore(wait_with_progress_checks, 30)
     exit_with_verdict(None, checks[sys.argv[1]]())

@@ -20,6 +20,7 @@ from caravel.serialization.arguments.snapshots import (
     LinkedArgument,
     snapshot_argument,
 )
+from caravel.serialization.task_state.buffers import find_memory_owner
 from caravel.serialization.task_state.capture import FunctionCapture
 
 _Copies = dict[int, tuple[Any, Any, Sequence[Objects]]]
@@ -90,6 +91,11 @@ def _link_to_capture(
     links = _link_globals(copies, joint_values, capture) if has_global else None
     if links and joint_values and id(joint_values[0]) in links:
         joint_values = ()
+    if len(capture.global_paths.id_sets) > 1:  # The state has collections with their own pickles.
+        for key, (_, argument, _) in copies.items():
+            is_copied = type(argument) is ArgumentSnapshot and not (links and key in links)
+            if is_copied and capture.has_separate_memory(_collect_owner_ids(argument)):
+                raise MissingPathError
     if joint_values:
         members = {id(value): copies.pop(id(value)) for value in joint_values}
         snapshot = _snapshot_jointly(joint_values, tuple(item[1] for item in members.values()))
@@ -113,6 +119,15 @@ def _link_to_capture(
         replacements |= links
     if replacements:
         arguments[:] = map(replacements.get, map(id, values), arguments)
+
+
+def _collect_owner_ids(argument: ArgumentSnapshot) -> set[int]:
+    owner_ids = {id(find_memory_owner(item)) for item in _dereference(argument.arrays or ())}
+    if argument.frames:
+        from caravel.serialization.arguments.aliases import collect_owner_ids
+
+        owner_ids |= collect_owner_ids(_dereference(argument.frames))
+    return owner_ids
 
 
 def _add_buffer_owners(copies: _Copies) -> None:

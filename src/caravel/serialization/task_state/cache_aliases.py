@@ -82,7 +82,11 @@ class _Search:
         self._tuples: dict[int, tuple[object, object]] = {}  # By `id`, a tuple and its equivalent.
         self._visited_ids: set[int] = set()
 
-    def replace_value(self, value: Any) -> object:
+    def replace_value(self, value: Any) -> Any:
+        if type(value) is types.MethodType:
+            parts = self.replace_value(value.__func__), self.replace_value(value.__self__)
+            is_same = parts[0] is value.__func__ and parts[1] is value.__self__
+            return value if is_same else types.MethodType(*parts)
         if id(value) in self._discarded_ids:
             self._visited_ids.add(id(successor := self._successors.get_successor(value)))
             return successor

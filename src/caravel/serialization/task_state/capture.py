@@ -152,6 +152,10 @@ class FunctionCapture:
             values = self.collector.global_values.values()
             self.global_snapshots = [StateSnapshot([value]) for value in values]
 
+    def has_separate_memory(self, owner_ids: Collection[int]) -> bool:
+        """Return whether a collection with its own pickle uses the memory of such an owner."""
+        return not all(item.mutable_ids.isdisjoint(owner_ids) for item in self._copies)
+
     def is_current(self) -> bool:
         return self._allows_reuse() and self.monitor is not None and self.monitor.is_current()
 

@@ -57,6 +57,7 @@ from caravel.serialization.task_state.live_state import (
     resolve_namespace,
     resolve_setup_value,
 )
+from caravel.serialization.task_state.plugin_items import describe_package
 from caravel.serialization.task_state.references import ReferenceCollector, Root
 from caravel.serialization.task_state.resource_search import (
     ResourceSearch,
@@ -296,7 +297,8 @@ class GlobalReader(ReferenceCollector):
             items = installed_changes.select_items(owner, target)
             items = [item for item in items if not find_pickling_error(item)]
             self.values += items
-            return [Call(installed_changes.assign_items, target, items)]
+            package = [describe_package(target.module_name, True)] if target.is_exact else []
+            return [Call(installed_changes.assign_items, target, items, *package)]
         if name == ANY_ITEM or owner is ABSENT:
             return []
         if isinstance(owner, dict | type):

@@ -56,6 +56,11 @@ from caravel.serialization.task_state.installed_objects import (
 )
 from caravel.serialization.task_state.library_registries import iterate_registries
 from caravel.serialization.task_state.live_state import ABSENT, get_active_state
+from caravel.serialization.task_state.plugin_items import (
+    ClientPackage,
+    import_client_modules,
+    select_plugin_keys,
+)
 
 _DEFINITION_TYPES = type, types.FunctionType, types.BuiltinFunctionType
 _WRAPPER_TYPES = types.FunctionType, CACHED_FUNCTION_TYPE
@@ -308,10 +313,15 @@ def assign_temporarily(target: Target, value: object) -> None:
         get_active_state().assign_value(owner, target.names[-1], value)
 
 
-def assign_items(target: Target, items: list[tuple[Any, object]]) -> None:
+def assign_items(
+    target: Target, items: list[tuple[Any, object]], package: ClientPackage = ((), ())
+) -> None:
     """Unless `target.is_exact`, other items stay: a worker's imports may have added them."""
     _received_targets[target] = None
+    import_client_modules(package)
     if isinstance(owner := target.resolve_owner(), dict):  # A list or a set loads by its link.
-        removed_keys = owner.keys() - dict(items).keys() if target.is_exact else ()
+        removed_keys = owner.keys() - dict(items).keys() if target.is_exact else set()
+        if removed_keys:
+            removed_keys -= {*select_plugin_keys(owner, dict(items), target[0], package)}
         for key, value in (*items, *dict.fromkeys(removed_keys, ABSENT).items()):
             get_active_state().assign_value(owner, key, value)

@@ -5,7 +5,6 @@ pickles call `resolve_object`, `resolve_search_path` and `fill_object` by name.
 """
 
 import contextlib
-import functools
 import importlib
 import inspect
 import operator
@@ -15,10 +14,16 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.columns import Reduction
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind, get_namespace
 from caravel.serialization.task_state.live_state import get_active_state
+from caravel.serialization.task_state.plugin_items import (
+    ClientPackage,
+    describe_package,
+    import_client_modules,
+    list_package_modules,
+    select_plugin_keys,
+)
 from caravel.serialization.task_state.references import is_plain_class
 
 CONTAINER_TYPES = dict, list, set
@@ -93,7 +98,9 @@ class _SearchPathOwner:
 
 
 def reduce_linked_object(value: object, link: ObjectLink) -> Reduction:
-    state = tuple(link), copy_items(value)
+    is_changed_table = link.is_written and type(value) in CONTAINER_TYPES
+    package = describe_package(link.module_name, link.is_exact) if is_changed_table else None
+    state = tuple(link), copy_items(value), package
     arguments = link.module_name, link.names, type(value)
     return Reduction(resolve_object, arguments, state, None, None, fill_object)
 
@@ -106,9 +113,11 @@ def resolve_object(module_name: str, names: tuple[str, ...], cls: Any) -> object
     return cls() if cls in CONTAINER_TYPES else object.__new__(cls)
 
 
-def fill_object(value: object, state: tuple[tuple[Any, ...], Any]) -> None:
+def fill_object(value: object, state: tuple[Any, ...]) -> None:
     link, items = ObjectLink(*state[0]), state[1]
     received_links[link] = None
+    if link.is_exact and state[2] is not None:
+        import_client_modules(state[2])
     owner = _ContentOwner(value, link)
     own_items = copy_items(value)
     if type(items) is dict:
@@ -119,6 +128,7 @@ def fill_object(value: object, state: tuple[tuple[Any, ...], Any]) -> None:
     if not link.is_exact and (not items or _has_imported_plugins(own_items, items)):
         items = _merge_items(own_items, items)
     content = _Content(items, owner.count_modules(), is_exact=link.is_exact)
+    content.package = state[2]
     get_active_state().assign_value(owner, "content", content)
 
 
@@ -162,6 +172,7 @@ class _Content:
         self.items = items
         self.is_exact = is_exact  # If not, a container that an import has extended keeps its items.
         self.module_count = module_count
+        self.package: ClientPackage | None = None  # If the user's code changes the table.
 
     def __eq__(self, other: Any) -> bool:
         """Items are compared by identity."""
@@ -183,7 +194,13 @@ class _ContentOwner:
         self._written_items: Any = None
 
     def count_modules(self) -> int:
-        return _count_package_modules(self._package_name, len(sys.modules))
+        return len(list_package_modules(self._package_name))
+
+    def _add_plugin_items(self, items: Any, package: ClientPackage) -> Any:
+        keys = select_plugin_keys(self._container, items, self._package_name, package)
+        if type(items) is dict:
+            return items | {key: self._container[key] for key in keys}
+        return type(items)([*items, *keys])
 
     @property
     def content(self) -> _Content:
@@ -201,6 +218,8 @@ class _ContentOwner:
             items = _merge_items(additions, items)
         if not content.is_exact and _is_extended_by_import(self._container, items):
             items = _merge_items(self._container.copy(), items)
+        if content.package is not None:
+            items = self._add_plugin_items(items, content.package)
         self._written_items = content.items
         if type(items) is list:
             self._container[:] = items
@@ -215,9 +234,3 @@ def _select_additions(items: Any, earlier_items: Any) -> Any:
     if type(items) is set:
         return items - earlier_items
     return list(items) if len(items) > len(earlier_items) else []
-
-
-@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def _count_package_modules(package_name: str, module_count: int) -> int:
-    """`module_count` is part of the cache key."""
-    return sum(name.startswith(f"{package_name}.") for name in list(sys.modules))

@@ -133,9 +133,9 @@ def list_cache_entries(function: Any, max_count: int | None = None) -> list[Cach
     referents = gc.get_referents(function)
     parameters = function.cache_parameters()
     # The order is: the type, then (key, result, type) for each link, the cache, the function.
-    index = max(
+    index = next(
         index
-        for index, item in enumerate(referents)
+        for index, item in zip(range(len(referents))[::-1], reversed(referents), strict=True)
         if item is function.__wrapped__
         or type(item) is _CacheTarget
         or (

@@ -1,6 +1,7 @@
 """Detects a task whose forks wait for threads that an earlier task started, and that they lack."""
 
 import contextlib
+import itertools
 import re
 from pathlib import Path
 
@@ -9,7 +10,8 @@ import psutil
 _MIN_BLOCKED_CHECK_COUNT = 10
 # Parts of the kernel's function names in /proc/PID/wchan. A sleep or a socket has another one.
 _WAIT_NAMES = "futex", "pipe_read", "pipe_wait", "do_wait"
-# Libraries whose thread pools do not survive a fork.
+_FUTEX_PRIVATE_FLAG = 128
+# Libraries whose thread pools do not survive a fork. With these, any kind of wait counts.
 _NATIVE_POOL_PATTERN = re.compile(r"polars|/lib[gi]?omp")
 
 
@@ -44,10 +46,13 @@ class ForkDeadlockDetector:
             return None
         if any(child.children() for child in children):
             return None  # It may be waiting for a program.
-        if not _NATIVE_POOL_PATTERN.search((directory / "maps").read_text()):
+        threads = [list(Path(f"/proc/{child.pid}/task").iterdir()) for child in children]
+        if not all(map(_is_waiting, itertools.chain(*threads))):
             return None
-        threads = [path for child in children for path in Path(f"/proc/{child.pid}/task").iterdir()]
-        if not all(map(_is_waiting, threads)):
+        if not (
+            _NATIVE_POOL_PATTERN.search((directory / "maps").read_text())
+            or any(all(map(_needs_own_thread, paths)) for paths in threads)
+        ):
             return None
         return [(item.pid, item.num_ctx_switches()) for item in (executor, *children)]
 
@@ -55,3 +60,12 @@ class ForkDeadlockDetector:
 def _is_waiting(thread_directory: Path) -> bool:
     name = (thread_directory / "wchan").read_text()
     return any(part in name for part in _WAIT_NAMES)
+
+
+def _needs_own_thread(thread_directory: Path) -> bool:
+    """Return whether only a thread of the same process can end the wait, as it has no timeout."""
+    # See proc_pid_syscall(5). The arguments of futex(2) are an address, `op`, `val` and `timeout`.
+    fields = (thread_directory / "syscall").read_text().split()
+    if len(fields) < 5 or "futex" not in (thread_directory / "wchan").read_text():
+        return False
+    return bool(int(fields[2], 16) & _FUTEX_PRIVATE_FLAG) and not int(fields[4], 16)

@@ -1,0 +1,12 @@
+# K20: A global lock excludes no other task
+
+- **Found by:** Known before this release; a model tester reproduced it.
+- **Symptom:** Eight tasks incremented a file under a global `threading.Lock`, and the count was 3.
+- **Cause:** Each task has its own copy of the globals, and so a new lock.
+- **Tests:** The case K20 of `task_differs_from_direct_call.py`, an expected failure.
+
+## Given up
+
+A lock does not show what it protects. Refusing a task that acquires a global lock was tried. It broke a task whose own threads add to a global
+under that lock, which is right today. A lock for the whole cluster would be a new feature, and would make such tasks run one at a time.
+`max_concurrency=1` gives the right result.
