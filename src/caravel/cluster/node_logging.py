@@ -1,5 +1,6 @@
 """Structured, size-bounded log files of node processes."""
 
+import contextlib
 import faulthandler
 import logging
 import logging.handlers
@@ -37,10 +38,20 @@ class _LogFileHandler(logging.handlers.RotatingFileHandler):
 
     def shouldRollover(self, record: logging.LogRecord) -> int:  # noqa: N802
         # A replica shares the file with its blob process, which may have rotated it.
-        if self.stream is not None:
-            self.stream.close()
+        self._close_stream()
         self.stream = self._open()
         return super().shouldRollover(record)
+
+    def close(self) -> None:
+        self._close_stream()
+        super().close()
+
+    def _close_stream(self) -> None:
+        """Discard the records that a full disk has refused. A fork must not fail for them."""
+        stream, self.stream = self.stream, None  # type: ignore[assignment]
+        if stream is not None:
+            with contextlib.suppress(OSError):
+                stream.close()
 
     def _open(self) -> TextIOWrapper:
         stream = super()._open()

@@ -66,5 +66,7 @@ def remove_xarray_graphs(operand: Any) -> Any:
         if variable.chunks is None:
             variable.load()
         elif isinstance(variable.data, array_class):
-            variable.data = array_class({}, "placeholder", variable.chunks, variable.dtype)
+            # Dask's own `meta` of a scalar has an uninitialized element, which a key would hash.
+            meta = importlib.import_module("numpy").zeros((0,) * variable.ndim, variable.dtype)
+            variable.data = array_class({}, "placeholder", variable.chunks, meta=meta)
     return getattr(template, operand.__name__)

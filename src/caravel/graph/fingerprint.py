@@ -206,6 +206,9 @@ class _FlatteningHasher(_BaseHasher):
             return self.hash_value(value.tobytes())
         if type(value).__name__ == "ndarray" and not value.flags[self._kept_layout]:
             return self.hash_value(value.copy())
+        if type(value).__name__ == "MaskedArray" and value.dtype.hasobject:
+            constructor, arguments, state = value.__reduce__()  # Its load sets more attributes.
+            (value := constructor(*arguments)).__setstate__(state)
         return super()._hash_object(value)
 
 
@@ -292,7 +295,8 @@ class _GraphHasher(_BaseHasher):
         if type(value).__name__ == "DataArray":
             return value.name, value.variable, digests
         variables = [(name, value.variables[name]) for name in value.data_vars]
-        return variables, value.attrs, value.encoding, digests
+        # The properties would replace None, and so change the fingerprint of 0.4.0.
+        return variables, value._attrs or {}, value._encoding or {}, digests
 
     def _resolve_links(self, node: Node[Any]) -> tuple[Any, ...]:
         """An argument has only an index for an object that the function's state holds too."""

@@ -222,11 +222,15 @@ class ActiveRun:
         if not self.context.are_receipts_current(output.receipts or [], [blob_id]):
             return False
         self.context.new_blob_ids.append(blob_id)
+        self.mark_if_temporary(task_index, output.size)
+        return True
+
+    def mark_if_temporary(self, task_index: int, size: int) -> None:
+        """The run's completion releases a stored output that need not be durable."""
         is_checkpoint = self.get_template(task_index).is_checkpoint
         if not (is_checkpoint or task_index in self.graph.durable_indices):
             self.record.temporary_indices[task_index] = None
-            self.record.temporary_size += output.size
-        return True
+            self.record.temporary_size += size
 
     def count_run_output(self, task_index: int) -> None:
         self.record.pending_output_count -= 1
