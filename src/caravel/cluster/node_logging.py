@@ -48,7 +48,7 @@ class _LogFileHandler(logging.handlers.RotatingFileHandler):
 
     def _close_stream(self) -> None:
         """Discard the records that a full disk has refused. A fork must not fail for them."""
-        stream, self.stream = self.stream, None  # type: ignore[assignment]
+        stream, self.stream = self.stream, None
         if stream is not None:
             with contextlib.suppress(OSError):
                 stream.close()
