@@ -8,6 +8,8 @@ A model tester, with clean restarts only. The fix of N231 caused it; 0.4.0 doesn
 
 Five or six of 30 completed keyed runs gave `RunNotFoundError`, and as many submissions that the store had refused executed.
 
+A second script needed no full restart: one follower got an empty disk, and another was killed and later led. It passes with the fix too.
+
 ## Cause
 
 A rollback of the history restores the references of a run that was deleted later. The replay then deletes that run again, but the
