@@ -7,3 +7,13 @@
   **Still open:** pandas 2 without copy-on-write, and other libraries' objects. Pillow has no public way to tell whose memory an image uses.
 - **Tests:** The case K10 of `shared_data_becomes_separate_copies.py`. `K10_other_objects` is an expected failure.
 - **Cost:** A call with several frames compares their blocks at each `bind`. Not measured.
+
+## Given up
+
+- **pandas 2 without copy-on-write.** The attempt treated its blocks as ordinary arrays. With pandas 2.3.3, a task that scaled a column of its
+  argument `table` in place, and only took the length of the global `table.iloc[:8]`, then failed with `SerializationError`. It is right
+  today. A global cannot load as a view of an argument, since the executor loads and keeps the globals first.
+- **Pillow.** An image does not show its buffer to the garbage collector, and has its address only inside a private C structure. So no
+  supported interface detects the sharing.
+
+The memory that `torch.from_numpy` shares can be detected by its address. No fix for it was tried.

@@ -14,3 +14,9 @@
   The case N58 of `partly_fixed_values_differ.py` is an expected failure for a form that remains.
 - **Cost:** A returned constant is pickled twice, and once more by a reader that has it. Its output is stored durably. A script function
   that a task uses as a value is now sent, with its globals, to that task's descendants, as a local module's already was. Not measured.
+
+## Given up
+
+Plain lists and dicts. The attempt named them as it names instances. A name must stand for one object, so each new list in a loop such as
+`BANDS = [...]` gave the successors another set of constants, and made `bind` capture their globals again. With a random forest among those,
+200 iterations did not finish in 200 s, against 3 s. The other forms were not tried again.

@@ -11,7 +11,10 @@ import pytest
 import scipy.stats
 import shapely
 
+from caravel.serialization import set_layout
 from caravel.serialization.array_overlaps import split_by_overlap
+from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.values import serialize_value
 from tests.value_recipes import copy_value, serialize_to_bytes
 
 Point = collections.namedtuple("Point", "x y")
@@ -173,3 +176,17 @@ def test_geometry_column_keeps_its_grids():
     copy = copy_value(column.to_frame("geometry")).geometry
     assert shapely.get_precision(copy.values[[0, 2]]).tolist() == [0.5, 0]
     assert (copy.crs, list(copy.to_wkb())) == (column.crs, list(column.to_wkb()))
+
+
+def test_search_for_the_order_of_frozensets_has_one_budget(monkeypatch):
+    rng, lengths = random.Random(1), []
+    find_difference = set_layout._find_difference
+
+    def record_attempt(copy, items):
+        lengths.append(len(items))
+        return find_difference(copy, items)
+
+    monkeypatch.setattr(set_layout, "_find_difference", record_attempt)
+    fields = [frozenset(rng.sample(range(10**6), 1000)) for _ in range(200)]
+    serialize_value(fields, ReferenceCollector())
+    assert 200_000 < sum(lengths) < 2_000_000

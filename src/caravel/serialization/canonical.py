@@ -41,7 +41,7 @@ from caravel.serialization.library_objects import find_stable_reducer
 from caravel.serialization.nan_objects import NanTable, has_nan
 from caravel.serialization.pandas_blocks import BlockSeparator
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences
-from caravel.serialization.set_layout import reduce_ordered_set
+from caravel.serialization.set_layout import SetReducer
 from caravel.serialization.set_order import SetSorter, sort_large_set
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_classes import (
@@ -212,6 +212,7 @@ class ValuePickler(CanonicalPickler):
         self.object_types: set[type] = set()  # Of the objects that have a reduction.
         self.definitions: list[object] = []  # The classes and functions among them.
         self._block_separator = BlockSeparator()
+        self._set_reducer = SetReducer()
 
     @functools.cached_property
     def _tensor_reducer(self) -> TensorReducer:
@@ -341,7 +342,7 @@ class ValuePickler(CanonicalPickler):
     def _replace_collection(self, value: Any) -> object:
         # The bytes of an output must not depend on the order of a set.
         is_sent_set = self.references is not None and type(value) is not tuple
-        if is_sent_set and (call := reduce_ordered_set(value)):
+        if is_sent_set and (call := self._set_reducer.reduce_set(value)):
             return call
         if len(value) < MIN_COLUMN_LENGTH:
             return super()._replace_collection(value)

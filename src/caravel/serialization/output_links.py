@@ -1,5 +1,6 @@
 """Writes into a task's output which of its objects and functions are those of the task's state."""
 
+import enum
 import itertools
 import types
 from typing import Any
@@ -16,11 +17,29 @@ from caravel.serialization.modules.locations import (
     get_namespace,
     get_registered_name,
 )
+from caravel.serialization.mutability import is_mutable
 from caravel.serialization.reducers import get_global_name
 from caravel.serialization.task_state.constants import ConstantTable, fill_constant, load_constant
 from caravel.serialization.task_state.live_state import get_active_state
-from caravel.serialization.task_state.snapshot import StateSnapshot
+from caravel.serialization.task_state.snapshot import StateSnapshot, get_instance_dict
 from caravel.serialization.task_state.state_reducers import collect_attributes
+
+
+class _MutableObjectSearch(StateSnapshot):
+    """Its `mutable_ids` omit the objects of which a copy is as good as the original."""
+
+    def _add_object(self, value: Any) -> list[Any]:
+        if is_mutable(value):
+            return super()._add_object(value)
+        is_function = type(value) is types.FunctionType
+        is_definition = is_function and (get_global_name(value) or not value.__closure__)
+        if is_definition or issubclass(type(value), enum.Enum):
+            return []
+        referents = super()._add_object(value)
+        self.mutable_ids.discard(id(value))
+        if (attributes := get_instance_dict(value)) is None:
+            return referents
+        return [*attributes.values(), *(item for item in referents if item is not attributes)]
 
 
 class OutputLinker:
@@ -49,9 +68,9 @@ class OutputLinker:
             return True  # Only some of its constants have links.
         if id(output) in self._linked_constants:
             return False
-        outer_ids = StateSnapshot([output], skipped_ids=self._linked_constants).mutable_ids
+        outer_ids = _MutableObjectSearch([output], skipped_ids=self._linked_constants).mutable_ids
         outer_ids -= self._linked_functions.keys()
-        return bool(outer_ids) and not outer_ids.isdisjoint(StateSnapshot(roots).mutable_ids)
+        return bool(outer_ids) and not outer_ids.isdisjoint(_MutableObjectSearch(roots).mutable_ids)
 
     def reduce_constant(self, value: object) -> Any:
         """Tasks that have changed their copies of one constant return distinct objects."""

@@ -14,7 +14,8 @@ from typing import Any
 from caravel.serialization.task_state.state_reducers import Call
 
 _MAX_REPAIR_COUNT = 64
-_MAX_INSERTION_COUNT = 100_000  # For all attempts after the first.
+_MAX_INSERTION_COUNT = 1_000_000  # For the failed attempts of one pickle.
+_SLOT_SIZE = 2 * ctypes.sizeof(ctypes.c_void_p)
 _DELETED_HASH = -1
 _MIN_SLOT_COUNT = 8
 _MIN_RESIZING_LENGTH = 5
@@ -26,22 +27,42 @@ class _SetHeader(ctypes.Structure):
 
     _fields_ = (
         *((name, ctypes.c_ssize_t) for name in ("fill", "used", "mask")),
-        ("table", ctypes.POINTER(ctypes.c_ssize_t)),
+        ("table", ctypes.POINTER(ctypes.c_char)),
     )
 
 
-def reduce_ordered_set(original: Set[Any]) -> Call | None:
-    """Return None if the order depends on the process, or if no attempt has reproduced it."""
-    items = list(original)
-    if len(items) < 2 or not _has_portable_hashes(items):
+class SetReducer:
+    """Reduces the sets of one pickle."""
+
+    def __init__(self) -> None:
+        self._remaining_insertion_count = _MAX_INSERTION_COUNT
+
+    def reduce_set(self, original: Set[Any]) -> Call | None:
+        """Return None if the order depends on the process, or no attempt has reproduced it."""
+        items = list(original)
+        if len(items) < 2 or not _has_portable_hashes(items):
+            return None
+        if _find_difference(set(items), items) is None:
+            return Call(type(original), items)
+        if type(original) is set:
+            return Call(build_set, items, *_read_layout(original))
+        return self._search_insertion_order(items)
+
+    def _search_insertion_order(self, expected_items: list[Any]) -> Call | None:
+        """A `frozenset` cannot remove placeholders. One built from a dict is sized at once."""
+        for is_presized in (False, True):
+            items = expected_items.copy()
+            for _ in range(_MAX_REPAIR_COUNT):
+                copy = set(dict.fromkeys(items) if is_presized else items)
+                if (index := _find_difference(copy, expected_items)) is None:
+                    return Call(frozenset, Call(dict.fromkeys, items) if is_presized else items)
+                self._remaining_insertion_count -= len(items)
+                if self._remaining_insertion_count < 0:
+                    break
+                # The missing item has taken a slot in which it collided in the original.
+                items.remove(expected_items[index])
+                items.append(expected_items[index])
         return None
-    if has_pickle_order(original):
-        return Call(type(original), items)
-    if type(original) is set:
-        layout = _read_layout(original)
-        if _find_difference(build_set(items, *layout), items) is None:
-            return Call(build_set, items, *layout)
-    return _search_insertion_order(type(original), items)
 
 
 def has_pickle_order(original: Set[Any]) -> bool:
@@ -51,35 +72,22 @@ def has_pickle_order(original: Set[Any]) -> bool:
 
 
 def _find_difference(copy: Set[Any], expected_items: list[Any]) -> int | None:
-    if len(copy) != len(expected_items):
-        return 0
     differences = map(operator.is_not, copy, expected_items)
     return next(itertools.compress(itertools.count(), differences), None)
-
-
-def _search_insertion_order(cls: type, expected_items: list[Any]) -> Call | None:
-    """A `frozenset` cannot remove placeholders. One built from a dict is sized at once."""
-    for is_presized in (False, True):
-        items = expected_items.copy()
-        for _ in range(1 + min(_MAX_REPAIR_COUNT, _MAX_INSERTION_COUNT // len(items))):
-            copy = set(dict.fromkeys(items) if is_presized else items)
-            if (index := _find_difference(copy, expected_items)) is None:
-                return Call(cls, Call(dict.fromkeys, items) if is_presized else items)
-            # The missing item has taken a slot in which it collided with another in the original.
-            items.remove(expected_items[index])
-            items.append(expected_items[index])
-    return None
 
 
 def _read_layout(original: Set[Any]) -> tuple[int, bytes]:
     """Return the other arguments of `build_set`."""
     header = _SetHeader.from_address(id(original) + object.__basicsize__)
     # One native call reads the size and then the table, so that no thread frees it in between.
-    sizes = map(operator.mul, map(operator.add, map(getattr, [header], ["mask"]), [1]), [2])
-    (words,) = map(operator.getitem, map(getattr, [header], ["table"]), map(slice, sizes))
+    slot_counts = map(operator.add, map(getattr, [header], ["mask"]), [1])
+    ranges = map(slice, map(operator.mul, slot_counts, [_SLOT_SIZE]))
+    (table,) = map(operator.getitem, map(getattr, [header], ["table"]), ranges)
+    words = memoryview(table).cast("n")
     pointers, hashes = words[::2], words[1::2]
     slots = list(itertools.compress(itertools.count(), pointers))
-    slots.sort(key=[item == _DELETED_HASH for item in hashes].__getitem__)
+    if len(slots) > len(original):
+        slots.sort(key=lambda index: hashes[index] == _DELETED_HASH)
     return len(pointers), array.array("I", slots).tobytes()
 
 
@@ -102,7 +110,7 @@ def build_set(items: list[Any], slot_count: int, slot_data: bytes) -> set[Any]:
         result.add(item)
     for placeholder in placeholders[len(items) :]:
         result.discard(placeholder)
-    return result
+    return result if len(result) == len(items) else set(items)  # An item may equal a placeholder.
 
 
 def _has_portable_hashes(items: list[Any]) -> bool:

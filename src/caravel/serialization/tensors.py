@@ -154,6 +154,15 @@ def find_storage(tensor: Any) -> Any:
         return None
 
 
+def list_hook_tables(value: Any) -> list[Any]:
+    """Return the dicts that the pickle of a `RemovableHandle` has. It holds them only weakly."""
+    cls = type(value)
+    if (cls.__module__, cls.__name__) != ("torch.utils.hooks", "RemovableHandle"):
+        return []
+    tables = (reference() for reference in (value.hooks_dict_ref, *value.extra_dict_ref))
+    return [item for item in tables if item is not None]
+
+
 def _reduce_content(storage: Any, dtype: object) -> tuple[Any, ...]:
     data = pickle.PickleBuffer(_view_storage(storage.cpu()))
     return load_storage, (data, dtype, str(storage.device))

@@ -57,6 +57,15 @@ PROGRAMS = {
         model = get_outcome(client.submit(caravel.task(create_model).bind()).result)
         report_case("N316 output", "Linear", type(model).__name__)
 
+        def remove_hooks(model):
+            for handle in HANDLES:
+                handle.remove()
+            (output := model(torch.ones(2))).sum().backward()
+            return output.tolist(), model.weight.grad.tolist()
+        model = torch.nn.Linear(2, 1)
+        HANDLES = model.weight.register_hook(lambda x: x * 0), model.register_forward_hook(lambda *x: x[2] * 2)
+        check_call("N336 global handles", remove_hooks, model)
+
         @caravel.setup
         def load_model():
             global MODEL

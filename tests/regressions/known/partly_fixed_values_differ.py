@@ -1,4 +1,5 @@
 # case: K11
+# case: K11_converted known-issue: K11
 # case: K15 known-issue: K15
 # case: K16 known-issue: K16
 # case: K19 known-issue: K19
@@ -29,6 +30,20 @@ PROGRAMS = {
             return list(catalog.names)
         catalog = Catalog()
         compare_call("K11 list that __setstate__ copies", client, append_name, catalog, catalog.names)
+    """,
+    "K11_converted": """
+        class Catalog:
+            def __init__(self):
+                self.names = ["red"]
+            def __getstate__(self):
+                return {"names": list(self.names) if IS_CONTROL else ",".join(self.names)}
+            def __setstate__(self, state):
+                self.names = state["names"] if IS_CONTROL else state["names"].split(",")
+        def append_name(catalog, names):
+            names.append("green")
+            return list(catalog.names)
+        catalog = Catalog()
+        compare_call("K11 list that __getstate__ converts", client, append_name, catalog, catalog.names)
     """,
     "K15": """
         def create_scene():

@@ -16,7 +16,6 @@ Arguments that are one object have one expression object, which the pickle's mem
 
 import functools
 import io
-import operator
 import pickle
 import reprlib
 from collections.abc import Mapping, Sequence
@@ -157,7 +156,15 @@ def _unpickle_argument(data: bytes | memoryview, referenced_values: list[Any]) -
 
 
 def get_nested_item(container: Any, *keys: Any) -> Any:
-    return functools.reduce(operator.getitem, keys, container)
+    """A tuple among `keys` is a cell's block index, or None in an array, and its flat index."""
+    for key in keys:
+        if type(key) is tuple:
+            block_index, index = key
+            array = container if block_index is None else container._mgr.blocks[block_index].values
+            container = array.flat[index]
+        else:
+            container = container[key]
+    return container
 
 
 def select_shared_item(item: Any, container: Any, *keys: Any) -> Any:

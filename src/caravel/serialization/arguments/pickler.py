@@ -18,7 +18,7 @@ from caravel.serialization.nan_objects import NanTable
 from caravel.serialization.pandas_blocks import BlockSeparator
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 from caravel.serialization.reducers import get_global_name
-from caravel.serialization.set_layout import has_pickle_order, reduce_ordered_set
+from caravel.serialization.set_layout import SetReducer, has_pickle_order
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.state_reducers import Call
@@ -49,6 +49,7 @@ class SharedValue:
 
 class ArgumentPickler(CodePickler):
     shares_small_collections = False  # Whether `is_shareable` may be true for one.
+    inlines_containers = False  # Whether it is false for a value with containers inside.
 
     def __init__(self, references: CodeReferences) -> None:
         self._chunks: list[bytes] = []
@@ -58,6 +59,7 @@ class ArgumentPickler(CodePickler):
         self._aliases: Any = None
         self._tensor_reducer: TensorReducer | None = None
         self._nans: NanTable | None = None
+        self._set_reducer: SetReducer | None = None
         # For a dataframe that is no part, because its cells hold objects of the rest of its call.
         self._block_separator: BlockSeparator | None = None
         self._pandas_objects: list[object] = []
@@ -129,7 +131,15 @@ class ArgumentPickler(CodePickler):
             )
             if (reduction := self._tensor_reducer.reduce_value(value)) is not NotImplemented:
                 return reduction
-        if self._replacements and str(cls.__module__).startswith("pandas"):
+        has_inlined_parts = self._replacements or self.inlines_containers
+        if (
+            has_inlined_parts
+            and is_array(value)
+            and cls.__name__ == "ndarray"
+            and not self._aliases
+        ):
+            return self._reduce_inlined_array(value)
+        if has_inlined_parts and str(cls.__module__).startswith("pandas"):
             self._pandas_objects.append(value)
             self._block_separator = self._block_separator or BlockSeparator()
             if (reduction := self._block_separator.reduce_object(value)) is not NotImplemented:
@@ -142,6 +152,13 @@ class ArgumentPickler(CodePickler):
 
         return self._aliases.find_reduction(value) or reduce_masked_array(value)
 
+    def _reduce_inlined_array(self, array: Any) -> Any:
+        """NumPy pickles objects as a temporary list, which must not become a part instead."""
+        if array.dtype.kind != "O":
+            return NotImplemented
+        constructor, arguments, (*layout, items) = array.__reduce__()
+        return constructor, arguments, (*layout, Reduction(list, (), None, iter(items)))
+
     def _pickle_parts(self, value: object) -> tuple[bytes, list[Any]]:
         self.objects, self.has_buffers, self._nans = {}, False, None
         self._block_separator, self._pandas_objects = None, []
@@ -152,6 +169,7 @@ class ArgumentPickler(CodePickler):
         self._chunks.clear()
         self._part_indices.clear()
         self._set_calls.clear()
+        self._set_reducer = None
         self._parts, self._tensor_reducer = [], None
         return result
 
@@ -198,7 +216,8 @@ class ArgumentPickler(CodePickler):
                 id(value) not in self._replacements and self.is_shareable(value)
             ):
                 return None
-            call = None if has_pickle_order(value) else reduce_ordered_set(value)
+            self._set_reducer = self._set_reducer or SetReducer()
+            call = None if has_pickle_order(value) else self._set_reducer.reduce_set(value)
             self.objects[id(value)], self._set_calls[id(value)] = value, call
         return self._set_calls[id(value)]
 

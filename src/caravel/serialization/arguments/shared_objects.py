@@ -1,30 +1,22 @@
 """Finds the mutable objects that separately pickled values have in common."""
 
-import enum
 import functools
 import gc
 import itertools
 import operator
-import types
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from caravel.serialization.classes import has_base_class, is_frozen_dataclass
-from caravel.serialization.reducers import get_global_name
+from caravel.serialization.mutability import is_mutable
 from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.references import is_plain_user_class
-from caravel.serialization.task_state.snapshot import is_skipped_type
 
 Objects = dict[int, object]
 """Objects by their `id`."""
 
 _CONTAINER_TYPES = frozenset({dict, list, tuple, set, bytearray})
 _ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray"), ("pandas", "NDFrame")})
-_IMMUTABLE_BASE_CLASSES = (
-    *(tuple, frozenset, slice, enum.Enum, types.ModuleType),
-    *(types.FunctionType, types.BuiltinFunctionType, types.MethodType),
-)
-_IMMUTABLE_LIBRARY_CLASSES = frozenset({("affine", "Affine"), ("pandas", "NAType")})
 
 
 def find_shared_objects(groups: Sequence[Objects]) -> Iterator[tuple[int, int, int]]:
@@ -38,22 +30,6 @@ def find_shared_objects(groups: Sequence[Objects]) -> Iterator[tuple[int, int, i
                 yield object_id, holder_indices[object_id], index
         if index != last_index:
             holder_indices |= dict.fromkeys(groups[index], index)
-
-
-def is_mutable(value: object) -> bool:
-    """A function of any type that is pickled by its name loads as one object anyway."""
-    cls: type = type(value)
-    return _is_mutable_type(cls) and not (callable(value) and get_global_name(value))
-
-
-@functools.lru_cache(1024)
-def _is_mutable_type(cls: type) -> bool:
-    return not (
-        is_frozen_dataclass(cls)
-        or is_skipped_type(cls)
-        or issubclass(cls, _IMMUTABLE_BASE_CLASSES)
-        or has_base_class(cls, _IMMUTABLE_LIBRARY_CLASSES)
-    )
 
 
 def collect_containers(value: object) -> Objects:
@@ -109,25 +85,40 @@ def find_nan_paths(value: object) -> dict[int, tuple[Any, ...] | None]:
         paths, container_paths = dict.fromkeys(nan_ids), find_container_paths(value)
         for container in containers:
             for key, item in _iterate_items(container) if id(container) in container_paths else ():
-                if id(item) in nan_ids and type(key) in (int, str):
+                if id(item) in nan_ids:
                     paths[id(item)] = *container_paths[id(container)], key
     return paths
 
 
 def _iterate_items(container: Any) -> Iterable[tuple[Any, Any]]:
+    """Return the items that a key of `get_nested_item` selects, each after that key."""
     if type(container) is dict:
-        return container.items()
-    return enumerate(container) if type(container) in (list, tuple) else ()
+        return (item for item in container.items() if type(item[0]) in (int, str))
+    if type(container) in (list, tuple):
+        return enumerate(container)
+    if not has_base_class(type(container), _ARRAY_BASE_CLASSES):
+        return ()
+    blocks = None if is_array(container) else (item.values for item in container._mgr.blocks)
+    return (
+        ((block_index, index), item)
+        for block_index, array in ([(None, container)] if blocks is None else enumerate(blocks))
+        if type(array).__name__ == "ndarray" and array.dtype.kind == "O"
+        for index, item in enumerate(array.flat)
+    )
+
+
+@functools.lru_cache(1024)
+def _is_link_target(cls: type) -> bool:
+    return _is_container_type(cls) and not has_base_class(cls, _ARRAY_BASE_CLASSES)
 
 
 def find_container_paths(value: object) -> dict[int, tuple[Any, ...]]:
-    """Return by `id` the keys that lead to objects in `value`, through built-in containers."""
+    """Return by `id` the keys that lead to objects in `value`, through containers and cells."""
     paths: dict[int, tuple[Any, ...]] = {id(value): ()}
     pending: list[Any] = [value]
     for container in pending:
         for key, item in _iterate_items(container):
-            is_reached = type(item) in _CONTAINER_TYPES and type(key) in (int, str)
-            if is_reached and id(item) not in paths:
+            if _is_link_target(type(item)) and id(item) not in paths:
                 paths[id(item)] = *paths[id(container)], key
                 pending.append(item)
     return paths

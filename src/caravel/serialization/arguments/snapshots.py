@@ -30,6 +30,7 @@ from caravel.serialization.values import compute_segments_digest, serialize_valu
 
 # These are immutable, so they are serialized at submission.
 DEFERRED_TYPES = SCALAR_TYPES | {range}
+_MAX_LINK_ROUND_COUNT = 3
 
 
 class ArgumentSnapshot:
@@ -137,8 +138,10 @@ class _SnapshotPickler(ArgumentPickler):
     def is_shareable(self, value: Any) -> bool:
         """An input of the running task is serialized as an output is, so that they compare."""
         if running_task.inputs and running_task.find_input_position(value) is not None:
-            return _has_no_dependency(value)
-        return super().is_shareable(value)
+            is_shareable = _has_no_dependency(value)
+        else:
+            is_shareable = super().is_shareable(value)
+        return is_shareable and not (self.inlines_containers and collect_containers(value))
 
     def scan_plain_data(self, collection: Any) -> list[Any] | None:
         """Avoid a scan, at every bind, of a large part that was plain before."""
@@ -277,9 +280,34 @@ def _link_nans(nans: list[float], part: Any, snapshot: ArgumentSnapshot) -> dict
     return {id(x): (x, (get_nested_item, (part, *(paths[id(x)] or ())))) for x in shared_nans}
 
 
+def _add_link_round(
+    rounds: Sequence[dict[int, Override]],
+    links: dict[int, Override],
+    nan_links: dict[int, Override],
+    overrides: Collection[Override],
+) -> Sequence[dict[int, Override]] | None:
+    """Return `rounds` itself if the last pickle has all links, and None if links cannot help.
+
+    A reducer may create a new collection for each pickle, which no override matches.
+    """
+    overridden_ids = {id(item) for item, _ in overrides}
+    if not links.keys() <= overridden_ids:
+        return None if rounds else [links]
+    # A path may lead only into a collection that stays a part.
+    links = {key: item for key, item in nan_links.items() if item[1] is None} or nan_links
+    if links.keys() <= overridden_ids:
+        return rounds
+    return [*rounds, links] if len(rounds) < _MAX_LINK_ROUND_COUNT else None
+
+
 def _serialize_argument(
-    value: object, picklers: list[_SnapshotPickler], overrides: Collection[Override] = ()
+    value: object,
+    picklers: list[_SnapshotPickler],
+    overrides: Collection[Override] = (),
+    link_rounds: Sequence[dict[int, Override]] | None = (),
 ) -> ArgumentSnapshot:
+    """`link_rounds` has the links that earlier pickles have found. With None, none is needed."""
+    all_overrides = [*(x for links in link_rounds or () for x in links.values()), *overrides]
     try:
         pickler = picklers.pop()
     except IndexError:
@@ -287,8 +315,9 @@ def _serialize_argument(
     pickler.argument_id, pickler.shares_small_collections = id(value), bool(running_task.inputs)
     references = pickler.references
     references.argument_type_name = type(value).__name__
+    pickler.inlines_containers = link_rounds is None
     nans: list[float] = []
-    if not overrides and pickler.is_shareable(value):
+    if not all_overrides and pickler.is_shareable(value):
         for array in (arrays := pickler.list_arrays(value)):
             _refuse_writable_map(array)
         snapshot = _serialize_whole_value(value, references)
@@ -297,7 +326,7 @@ def _serialize_argument(
         if pickler.is_frame(value):
             snapshot.frames = (weakref.ref(value),)
     else:
-        snapshot = ArgumentSnapshot(*pickler.pickle_argument(value, overrides))
+        snapshot = ArgumentSnapshot(*pickler.pickle_argument(value, all_overrides))
         snapshot.arrays, snapshot.object_groups = pickler.arrays, [pickler.objects]
         snapshot.has_buffers, pickler.objects = pickler.has_buffers, {}
         nans = pickler.list_unnamed_nans() if snapshot.parts else []
@@ -322,7 +351,7 @@ def _serialize_argument(
                 if parts[index].parts is not None or (
                     parts[index].arrays and id(part) in arrayless_ids
                 ):
-                    return _serialize_argument(value, picklers, overrides)
+                    return _serialize_argument(value, picklers, overrides, link_rounds)
                 root_sets += parts[index].root_sets
                 snapshot.frames += parts[index].frames
                 if nans and type(part) in (dict, list, set, tuple):
@@ -331,11 +360,10 @@ def _serialize_argument(
                     collections.append((part, parts[index]))
                     snapshot.object_groups = [*snapshot.object_groups, containers]
         links = _link_containers(snapshot.object_groups, collections) if collections else {}
-        if nan_links and links.keys() <= {id(item) for item, _ in overrides}:
-            # A path may lead only into a collection that stays a part.
-            links = {key: item for key, item in nan_links.items() if item[1] is None} or nan_links
-        if links and not links.keys() <= {id(item) for item, _ in overrides}:
-            return _serialize_argument(value, picklers, [*links.values(), *overrides])
+        if (links or nan_links) and link_rounds is not None:
+            rounds = _add_link_round(link_rounds, links, nan_links, all_overrides)
+            if rounds is not link_rounds:
+                return _serialize_argument(value, picklers, overrides, rounds)
     if root_sets:
         snapshot.root_sets = tuple(filter(None, dict.fromkeys(root_sets)))
     if len(snapshot.data) > MAX_INLINE_LITERAL_SIZE:

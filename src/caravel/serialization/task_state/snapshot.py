@@ -40,7 +40,12 @@ from caravel.serialization.task_state.buffers import find_memory_owner, get_arra
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.state_reducers import has_default_pickling
-from caravel.serialization.tensors import find_storage, is_tensor_type, read_autograd_state
+from caravel.serialization.tensors import (
+    find_storage,
+    is_tensor_type,
+    list_hook_tables,
+    read_autograd_state,
+)
 
 _SKIPPED_TYPES = SCALAR_TYPES | {
     *(range, types.EllipsisType, types.CodeType, types.GenericAlias, types.UnionType),
@@ -303,6 +308,8 @@ class StateSnapshot(Comparison):
                 self.mutable_ids.add(id(storage))
         elif _is_traversable_type(value_type):
             referents += self.add_references(value)
+            if value_type.__name__ == "RemovableHandle":
+                referents += self.add_references(list_hook_tables(value))
             self._add_empty_slots(value)
             if issubclass(value_type, threading.local):
                 referents.append(_get_thread_attributes(value))  # Keeps its `id` in use.
