@@ -82,8 +82,8 @@ def _read_layout(original: Set[Any]) -> tuple[int, bytes]:
     # One native call reads the size and then the table, so that no thread frees it in between.
     slot_counts = map(operator.add, map(getattr, [header], ["mask"]), [1])
     ranges = map(slice, map(operator.mul, slot_counts, [_SLOT_SIZE]))
-    (table,) = map(operator.getitem, map(getattr, [header], ["table"]), ranges)
-    words = memoryview(table).cast("n")
+    tables: Any = map(operator.getitem, map(getattr, [header], ["table"]), ranges)
+    words: Any = memoryview(next(tables)).cast("n")  # type: ignore[call-overload]
     pointers, hashes = words[::2], words[1::2]
     slots = list(itertools.compress(itertools.count(), pointers))
     if len(slots) > len(original):

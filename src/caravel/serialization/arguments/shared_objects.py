@@ -118,7 +118,8 @@ def find_container_paths(value: object) -> dict[int, tuple[Any, ...]]:
     pending: list[Any] = [value]
     for container in pending:
         for key, item in _iterate_items(container):
-            if _is_link_target(type(item)) and id(item) not in paths:
+            cls: type = type(item)
+            if _is_link_target(cls) and id(item) not in paths:
                 paths[id(item)] = *paths[id(container)], key
                 pending.append(item)
     return paths
