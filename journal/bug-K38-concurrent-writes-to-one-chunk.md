@@ -12,6 +12,9 @@ are also a compare-and-swap (`graph/dask_partial_writes.py`). Zarr writes throug
 The new file replaces the old one, behind the fence of [K8](bug-K8-superseded-execution-overwrites-file.md), only if that still has
 those bytes. Otherwise the write repeats.
 
+With Dask 2025.4, an annotated `delayed` call over a dataframe raised `GraphError`, because Dask's placeholder for a missing annotation was
+taken as a value. It is ignored now.
+
 **Rejected.** Refusing such writes would break `to_zarr(append_dim=...)`. A file lock would let a paused worker block all writers.
 Reading the chunk back after the write misses a writer that has read earlier and writes later.
 

@@ -21,6 +21,7 @@ it, as it always did when two executors ran the tasks.
 **Hidden writers.** A remote fsspec file has no descriptor, so `executor/hidden_writers.py` records those that are created. They
 are closed last, which uploads them. The collector does not list Arrow's streams. So once for each write-only descriptor that no Python
 stream explains, the heap is traversed for them. That takes a fraction of a second, and only if Arrow is imported; not measured.
+At first a closed IPC writer was closed again, which appended a second footer.
 The Zstandard, PyTables, ORC and `simplecache` rows have no test.
 
 ## Given up

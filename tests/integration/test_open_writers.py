@@ -191,6 +191,17 @@ def test_tasks_append_through_a_kept_compressed_file(client, tmp_path):
     assert gzip.decompress((tmp_path / "rows.gz").read_bytes()) == b"row" * 3
 
 
+def test_closed_arrow_writer_gets_no_second_footer(client, tmp_path):
+    @caravel.task(retries=0)
+    def keep_closed_writer(path):
+        sys.kept_file = write_arrow_file(path)
+        sys.kept_file.close()
+        return path.read_bytes()
+
+    data = client.submit(keep_closed_writer.bind(tmp_path / "data")).result(TIMEOUT_S)
+    assert (tmp_path / "data").read_bytes() == data
+
+
 def test_tasks_append_through_a_kept_arrow_stream(client, tmp_path):
     @caravel.task(retries=0)
     def append_row(previous):

@@ -22,7 +22,22 @@ class _RemoteWriters:
             if not (cls := getattr(sys.modules.get("fsspec.spec"), "AbstractBufferedFile", None)):
                 return False
             self._files = _track_instances(cls)
-        return any(not file.closed and file.writable() for file in list(self._files.values()))
+        return any(map(_is_writing, list(self._files.values())))
+
+
+def _is_writing(writer: Any) -> bool:
+    with contextlib.suppress(Exception):  # It is not initialized.
+        return not writer.closed and bool(writer.writable())
+    return False
+
+
+def _is_open_ipc_writer(arrow: Any, writer: Any) -> bool:
+    """It has no `closed`, and each `close` appends a footer. No writer accepts this schema."""
+    try:
+        writer.write_batch(arrow.record_batch([arrow.nulls(0)], names=["\0caravel"]))
+    except ValueError as error:
+        return "already closed" not in str(error)
+    return True
 
 
 def _track_instances(cls: Any) -> weakref.WeakValueDictionary[int, Any]:
@@ -52,25 +67,27 @@ class _ArrowWriters:
         """No Python stream has one of `descriptors`. Return the number of closed writers."""
         if (arrow := sys.modules.get("pyarrow.lib")) is None:
             return 0
-        closed_types = arrow._RecordBatchFileWriter, arrow.CompressedOutputStream  # In this order.
         files = set(_iterate_write_only_files(descriptors))
         if files - self._searched_files:
-            self._writers = weakref.WeakSet(_find_instances((*closed_types, arrow.NativeFile)))
+            self._writers = weakref.WeakSet(
+                _find_instances((arrow._RecordBatchFileWriter, arrow.NativeFile))
+            )
         self._searched_files = files
-        closed_count = 0
-        for cls in (*closed_types, arrow.NativeFile):
-            for writer in [item for item in self._writers if isinstance(item, cls)]:
-                if isinstance(writer, arrow.NativeFile) and (
-                    writer.closed or not writer.writable()
-                ):
-                    continue
-                if cls is arrow.NativeFile:
-                    writer.flush()
-                    continue
-                with contextlib.suppress(ValueError):  # It is closed, and has no such attribute.
-                    writer.close()
-                    closed_count += 1
-        return closed_count
+        closed_writers = [
+            writer
+            for writer in self._writers
+            if isinstance(writer, arrow._RecordBatchFileWriter)
+            and _is_open_ipc_writer(arrow, writer)
+        ]
+        streams = [x for x in self._writers if isinstance(x, arrow.NativeFile) and _is_writing(x)]
+        closed_writers += [x for x in streams if isinstance(x, arrow.CompressedOutputStream)]
+        for writer in closed_writers:
+            with contextlib.suppress(ValueError):  # The task has closed the stream below it.
+                writer.close()
+        for stream in filter(_is_writing, streams):
+            with contextlib.suppress(ValueError):
+                stream.flush()
+        return len(closed_writers)
 
 
 def _iterate_write_only_files(descriptors: set[int]) -> Iterator[tuple[int, int]]:

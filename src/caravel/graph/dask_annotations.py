@@ -62,6 +62,12 @@ def _has_annotations(graph: HighLevelGraph) -> bool:
 
 
 def convert_annotations(annotations: Mapping[str, Any]) -> dict[str, Any]:
+    # Dask 2025.4 gives this value to the keys of an optimized layer that have no annotation.
+    annotations = {
+        name: item
+        for name, item in annotations.items()
+        if type(item).__name__ != "_AnnotationsTombstone"
+    }
     options = {}
     if annotations.get("retries") is not None:
         options["retries"] = annotations["retries"]
