@@ -18,3 +18,8 @@
 
 The tests are the case N69 of `partly_fixed_context_differs.py`, and `registrations_of_earlier_tasks` in `tests/programs/task_state.txt`.
 After a task has registered a class, the executor clears the cache of every abstract class. That cost was not measured.
+
+## A related failure
+
+A model's test of this fix showed that a task which called `logging.basicConfig` could not bind further tasks: its context included the root
+logger's handlers, which cannot be pickled. They are no longer sent. `task_that_configures_logging_returns_a_graph` is the test.

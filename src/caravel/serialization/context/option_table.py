@@ -281,6 +281,7 @@ OPTION_TABLE: dict[str, OptionAccess] = {
     "logging": OptionAccess(
         lambda logging: [logging.root.level, logging.root.manager.disable, logging.root.handlers],
         _write_logging_options,
+        lambda logging: [logging.root.level, logging.root.manager.disable, []],
     ),
     "tempfile": _access_attribute("tempdir")._replace(export=_export_temporary_directory),
     "zoneinfo": OptionAccess(
