@@ -16,4 +16,6 @@
 - **Pillow.** An image does not show its buffer to the garbage collector, and has its address only inside a private C structure. So no
   supported interface detects the sharing.
 
-The memory that `torch.from_numpy` shares can be detected by its address. No fix for it was tried.
+A tensor's storage inside a contiguous array, as from `torch.from_numpy`, now loads on that array within one argument, one output or the
+globals (`partly_fixed_state_of_tensor_views.py`). Such a value is pickled twice. Across two arguments, or an argument and a global, they are
+still copies, as is an array that covers only a part of a storage. No fix for those was tried.

@@ -23,16 +23,16 @@ from caravel.serialization.array_overlaps import (
 from caravel.serialization.array_overlaps import get_bounds as get_bounds
 from caravel.serialization.array_overlaps import may_overlap as may_overlap
 from caravel.serialization.buffer_views import (
+    describe_buffer,
     find_buffer_owner,
-    reduce_arrow_buffers,
     reduce_buffer_view,
+    reduce_buffers,
 )
 from caravel.serialization.pandas_blocks import uses_copy_on_write
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.buffers import (
     find_memory_owner,
     group_by_owner,
-    is_arrow_type,
     private_mappings,
 )
 
@@ -149,18 +149,18 @@ class AliasTable:
                 self._reductions[_get_layout(array)] = reduce_buffer_view(array, owner)
             else:
                 arrays.append(array)
-        if arrow_buffers := list(filter(_is_arrow_buffer, buffers.values())):
+        if keys := list(filter(None, map(describe_buffer, buffers.values()))):
             bases = (x for x in arrays if type(x) is np.ndarray and _can_be_base(x))
-            self._reductions |= reduce_arrow_buffers(arrow_buffers, bases)
+            self._reductions |= reduce_buffers(keys, bases)
         return arrays
 
     def __bool__(self) -> bool:
         return bool(self._reductions)
 
     def find_reduction(self, array: Any) -> tuple[Any, ...] | None:
-        if _is_arrow_buffer(array):
-            return self._reductions.get((array.address, array.size))
-        if not isinstance(array, np.ndarray) or id(array) in self._independent_ids:
+        if not isinstance(array, np.ndarray):
+            return self._reductions.get(describe_buffer(array))
+        if id(array) in self._independent_ids:
             return None
         return self._reductions.get(_get_layout(array))
 
@@ -198,10 +198,6 @@ class AliasTable:
                 np.ndarray(item.shape, item.dtype, base, offset, strides)[...] = item
             arguments = base, offset, item.dtype, item.shape, strides, item.flags.writeable
             self._reductions[_get_layout(item)] = build_view, arguments
-
-
-def _is_arrow_buffer(value: object) -> bool:
-    return type(value).__name__ == "Buffer" and is_arrow_type(type(value))
 
 
 def _is_sparse(group: list[Array], layout: GroupLayout) -> bool:

@@ -1,4 +1,4 @@
-"""Keeps the memory that NumPy arrays share with a `bytearray` or an Arrow buffer in one pickle.
+"""Keeps the memory that NumPy arrays share with other libraries' buffers in one pickle.
 
 Imported only by processes that have loaded NumPy. Stored pickles call its builders by name.
 """
@@ -6,15 +6,18 @@ Imported only by processes that have loaded NumPy. Stored pickles call its build
 import array
 import bisect
 import importlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
 
 from caravel.serialization.array_overlaps import Array, get_bounds
-from caravel.serialization.task_state.buffers import find_memory_owner
+from caravel.serialization.task_state.buffers import find_memory_owner, is_arrow_type
 
 _OWNER_TYPES = bytearray, array.array
+
+BufferKey = tuple[Callable[[Array, int, int], Any], int, int]
+"""The function that builds a buffer on an array, and that buffer's address and size."""
 
 
 def find_buffer_owner(view: Any) -> Any:
@@ -37,21 +40,40 @@ def build_buffer_view(
     return view
 
 
-def reduce_arrow_buffers(
-    buffers: Iterable[Any], bases: Iterable[Array]
+def describe_buffer(value: Any) -> BufferKey | None:
+    """Return None unless `value` is an Arrow buffer, or a tensor's storage that NumPy may share."""
+    cls: type = type(value)
+    if cls.__name__ == "Buffer" and is_arrow_type(cls):
+        return build_arrow_buffer, value.address, value.size
+    is_storage = (cls.__module__, cls.__name__) == ("torch.storage", "UntypedStorage")
+    if is_storage and value.device.type == "cpu" and not value.resizable():
+        return build_tensor_storage, value.data_ptr(), value.nbytes()
+    return None
+
+
+def reduce_buffers(
+    keys: Iterable[BufferKey], bases: Iterable[Array]
 ) -> dict[object, tuple[Any, ...]]:
-    """Return by address and size a reduction for each buffer inside a contiguous one of `bases`."""
+    """Return by its key a reduction for each buffer inside a contiguous one of `bases`."""
     entries = sorted(((*get_bounds(item), item) for item in bases), key=lambda item: item[:2])
     reductions: dict[object, tuple[Any, ...]] = {}
-    for buffer in buffers:
-        if index := bisect.bisect(entries, buffer.address, key=lambda item: item[0]):
+    for key in keys:
+        build_buffer, address, size = key
+        if index := bisect.bisect(entries, address, key=lambda item: item[0]):
             start, stop, base = entries[index - 1]
-            if buffer.size and buffer.address + buffer.size <= stop:
-                arguments = base, buffer.address - start, buffer.size
-                reductions[buffer.address, buffer.size] = build_arrow_buffer, arguments
+            if size and address + size <= stop:
+                reductions[key] = build_buffer, (base, address - start, size)
     return reductions
 
 
 def build_arrow_buffer(base: Array, offset: int, size: int) -> Any:
     data = base.ravel("K").view(np.uint8)[offset : offset + size]
     return importlib.import_module("pyarrow").py_buffer(data)
+
+
+def build_tensor_storage(base: Array, offset: int, size: int) -> Any:
+    """Return a typed storage, as `load_storage` does. PyTorch has no read-only one."""
+    data = base.ravel("K").view(np.uint8)[offset : offset + size]
+    torch = importlib.import_module("torch")
+    storage = torch.from_numpy(data if data.flags.writeable else data.copy()).untyped_storage()
+    return torch.TypedStorage(wrap_storage=storage, dtype=torch.uint8, _internal=True)

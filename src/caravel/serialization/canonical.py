@@ -228,11 +228,14 @@ class ValuePickler(CanonicalPickler):
         table, tensor_reducer = None, vars(self).get("_tensor_reducer")
         # A function's state and an argument's part have guards for their buffers instead.
         buffers = self.buffer_objects if self.references is None or self.linker else {}
+        storages = tensor_reducer.collect_fixed_storages() if tensor_reducer else {}
+        buffers = buffers | {id(item): item for item in storages.values()}
         if len(self.arrays) > 1 or (self.arrays and buffers):
             from caravel.serialization.array_memory import AliasTable
 
             table = AliasTable(self.arrays, self.pandas_objects, buffers=buffers) or None
         keys = frozenset(tensor_reducer.list_overlapping_keys() if tensor_reducer else ())
+        keys |= {key for key, item in storages.items() if table and table.find_reduction(item)}
         values = self._enum_values
         return _Aliases(table, keys, tensor_reducer, values) if table or keys or values else None
 
@@ -266,7 +269,9 @@ class ValuePickler(CanonicalPickler):
             self.arrays.append(value)
             reduction = self.aliases and self.aliases.find_reduction(value)
             return reduction or super().reducer_override(value)
-        if self.aliases and id(value) in self.buffer_objects:
+        if self.aliases and (
+            id(value) in self.buffer_objects or value_type.__name__ == "UntypedStorage"
+        ):
             if reduction := self.aliases.find_reduction(value):
                 return reduction
         elif (reduction := self._reduce_class_constant(value)) is not NotImplemented:

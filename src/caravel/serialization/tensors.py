@@ -87,6 +87,11 @@ class TensorReducer:
             if any(first[1] > second[0] for first, second in itertools.pairwise(sorted(ranges)))
         ]
 
+    def collect_fixed_storages(self) -> dict[int, object]:
+        """Return by key those that cannot be resized, as is each that shares NumPy's memory."""
+        storages: dict[int, Any] = {key: item for key, (item, _) in self._ranges.items()}
+        return {key: item for key, item in storages.items() if not item.resizable()}
+
     def reduce_value(self, value: Any) -> Any:
         cls: type = type(value)
         if not is_tensor_type(cls):

@@ -1,6 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
-"""N188, N314 to N317: tensor views, hooks and block modes differ from those of the direct call.
+"""K10, N188, N314 to N317 and N336: tensors differ from those of the direct call.
 
 With --control, the task writes to a view that is also a global.
 """
@@ -34,6 +34,24 @@ PROGRAMS = {
         for dtype in torch.float32, torch.int64:
             grid = torch.zeros(2, 2, dtype=dtype)
             check_call("N188 two arguments", fill_row, grid[0], grid[:, 0])
+
+        import numpy as np
+        def create_views(length):
+            pixels, tensor = np.zeros((3, length)), torch.zeros(length)
+            return [(pixels, torch.from_numpy(pixels)[1]), (tensor.numpy(), tensor), (np.ones(2), torch.ones(2))]
+        def fill_views(pairs=None):
+            for array, tensor in (pairs := pairs or PAIRS):
+                array += 1
+                tensor *= 3
+            return [(float(array.sum()), tensor.sum().item()) for array, tensor in pairs]
+        for length in 2, 100_000:
+            PAIRS = create_views(length)
+            for _ in range(2):
+                check_call("K10 from_numpy in globals", fill_views)
+                check_call("K10 from_numpy in an argument", fill_views, pairs := create_views(length))
+            nodes = caravel.task(fill_views).map([caravel.task(create_views).bind(length)] * 2 + [pairs] * 4)
+            expected = [fill_views(create_views(length))] * 2 + [fill_views(pairs)] * 4
+            report_case("K10 from_numpy in several tasks", expected, client.submit(nodes).result(), False)
 
         def add_hook(model, resource):
             model.weight.register_hook(lambda gradient: resource and None)

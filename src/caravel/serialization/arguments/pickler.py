@@ -58,6 +58,7 @@ class ArgumentPickler(CodePickler):
         self._part_indices: dict[int, int] = {}
         self._aliases: Any = None
         self._tensor_reducer: TensorReducer | None = None
+        self._storages: dict[int, object] = {}  # Those that may be on the memory of an array.
         self._nans: NanTable | None = None
         self._set_reducer: SetReducer | None = None
         # For a dataframe that is no part, because its cells hold objects of the rest of its call.
@@ -86,6 +87,9 @@ class ArgumentPickler(CodePickler):
         arrays = parts and [array for part in parts for array in self.list_arrays(part)]
         self.arrays = arrays and list(map(weakref.ref, arrays))
         buffers = self._collect_buffers() if arrays and self.has_buffers else {}
+        if arrays and self._storages:
+            buffers |= {id(item): item for item in self._storages.values()}
+        self._storages = {}
         if len(arrays) < 2 and not (overrides or buffers):
             return data, parts
         from caravel.serialization.array_memory import AliasTable
@@ -95,7 +99,7 @@ class ArgumentPickler(CodePickler):
         try:
             return self._pickle_parts(value) if self._aliases else (data, parts)
         finally:
-            self._aliases, self._pandas_objects = None, []
+            self._aliases, self._pandas_objects, self._storages = None, [], {}
 
     def _collect_buffers(self) -> dict[int, object]:
         """Omit those of Arrow, for which an argument has guards."""
@@ -126,6 +130,8 @@ class ArgumentPickler(CodePickler):
         if cls is Reduction:
             return value.reduction
         if is_torch_type(cls):
+            if self._aliases and (reduction := self._aliases.find_reduction(value)):
+                return reduction
             self._tensor_reducer = self._tensor_reducer or TensorReducer(
                 None, HookFilter(ReferenceCollector).replace_hook
             )
@@ -170,6 +176,8 @@ class ArgumentPickler(CodePickler):
         self._part_indices.clear()
         self._set_calls.clear()
         self._set_reducer = None
+        if self._tensor_reducer is not None:
+            self._storages = self._tensor_reducer.collect_fixed_storages()
         self._parts, self._tensor_reducer = [], None
         return result
 
