@@ -8,4 +8,4 @@
   argument on a global's storage loads as a view of the task's own.
 - **Tests:** `torch_views_become_copies.py` and `partly_fixed_state_of_tensor_views.py`.
 - **Cost:** Such a value is pickled twice, and overlapping slices bring their whole base. A state to which an argument is linked
-  has all its storages whole, and a failure's report cannot show such an argument. Not measured.
+  has all its storages whole. The argument keeps a copy of its storage, without which an idempotency key could not be computed. Not measured.

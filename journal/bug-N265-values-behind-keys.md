@@ -3,6 +3,6 @@
 - **Found by:** A model tester, in the fixes of this release.
 - **Symptom:** A reader of the result got a password through `.mapping`.
 - **Cause:** The fix of N84 stored the whole dict to keep the view attached.
-- **Fix:** `keys()` and `values()` stay attached only if the pickle already has their dict.
+- **Fix:** `keys()` and `values()` stay attached only if the pickle has their dict anyway.
 - **Tests:** `dict_keys_store_hidden_values.py`.
-- **Cost:** A view that comes before its dict is detached, as in 0.4.0.
+- **Cost:** None. For a view that precedes its dict, see N370.

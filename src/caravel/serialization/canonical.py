@@ -188,6 +188,7 @@ class _Aliases(NamedTuple):
     storage_keys: frozenset[int]
     storage_holder: object  # Keeps those keys in use.
     enum_values: dict[int, tuple[str, str]]  # By `id`, the token of the class and a member's name.
+    later_dict_ids: set[int]  # Of the dicts that follow their views in the pickle.
 
     def find_reduction(self, array: object) -> Any:
         return self.table and self.table.find_reduction(array)
@@ -206,6 +207,7 @@ class ValuePickler(CanonicalPickler):
         self._first_collections: dict[Hashable, _LargeCollection | None] = {}
         self._class_tokens: dict[type, str] = {}
         self._enum_values: dict[int, tuple[str, str]] = {}
+        self._viewed_dict_ids: set[int] = set()
         self._unused_tokens: dict[str, Iterator[str]] = {}
         self.arrays: list[Any] = []  # Those that it has pickled.
         self.pandas_objects: list[object] = []
@@ -236,8 +238,10 @@ class ValuePickler(CanonicalPickler):
             table = AliasTable(self.arrays, self.pandas_objects, buffers=buffers) or None
         keys = frozenset(tensor_reducer.list_overlapping_keys() if tensor_reducer else ())
         keys |= {key for key, item in storages.items() if table and table.find_reduction(item)}
-        values = self._enum_values
-        return _Aliases(table, keys, tensor_reducer, values) if table or keys or values else None
+        dict_ids = self._viewed_dict_ids & self._encoder.pickled_ids
+        if table or keys or self._enum_values or dict_ids:
+            return _Aliases(table, keys, tensor_reducer, self._enum_values, dict_ids)
+        return None
 
     def persistent_id(self, value: Any) -> object:
         value_type = type(value)
@@ -289,7 +293,10 @@ class ValuePickler(CanonicalPickler):
         return super().reducer_override(value)
 
     def has_pickled_dict(self, mapping: object) -> bool:
-        return id(mapping) in self._encoder.pickled_ids
+        if id(mapping) in self._encoder.pickled_ids:
+            return True
+        self._viewed_dict_ids.add(id(mapping))
+        return bool(self.aliases) and id(mapping) in self.aliases.later_dict_ids
 
     def _reduce_class_constant(self, value: Any) -> Any:
         """The values that share a class must share its constants, such as `Tile.EMPTY`."""

@@ -28,6 +28,11 @@ PROGRAMS = {
         check_call("N188 base of a global", fill_image, {"image": IMAGE})
         nodes = caravel.task(fill_band).map(list(IMAGE))
         report_case("N188 tasks are isolated", [IMAGE.sum().item() + 4] * 3, client.submit(nodes).result(), False)
+        def submit_band(index):
+            run = client.submit(caravel.task(fill_band).bind(IMAGE[index]), idempotency_key="band")
+            return run.id
+        got = [get_outcome(lambda: submit_band(index)) for index in (0, 0, 1)]
+        report_case("N188 key", [True, True], [got[0] == got[1], got[2].startswith("IdempotencyKeyError")])
         def fill_row(row, column):
             row.add_(1)
             return column.tolist()

@@ -137,6 +137,8 @@ def _copy_object(item: object, argument: ArgumentSnapshot) -> object:
         return SharedValue(item)
     if cls in _COPYABLE_TYPES:
         return copy.copy(item)
+    if (cls.__module__, cls.__name__) == ("torch.storage", "UntypedStorage"):
+        return item.clone()  # type: ignore[attr-defined]
     if not is_plain_user_class(cls) or issubclass(cls, dict) or hasattr(cls, "__del__"):
         return f"<{cls.__name__}>"
     item_copy: object = object.__new__(cls)

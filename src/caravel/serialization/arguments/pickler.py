@@ -58,6 +58,8 @@ class ArgumentPickler(CodePickler):
         self._part_indices: dict[int, int] = {}
         self._aliases: Any = None
         self._tensor_reducer: TensorReducer | None = None
+        self._viewed_dicts: dict[int, object] = {}  # By `id`, those whose views were detached.
+        self._later_dict_ids: set[int] = set()  # Of those that follow their views in the pickle.
         self._storages: dict[int, object] = {}  # Those that may be on the memory of an array.
         self._nans: NanTable | None = None
         self._set_reducer: SetReducer | None = None
@@ -117,7 +119,11 @@ class ArgumentPickler(CodePickler):
         return self.checked_collections.get(id(part), (None,))[0] or []
 
     def has_pickled_dict(self, mapping: object) -> bool:
-        return id(mapping) in self.objects
+        key = id(mapping)
+        if key in self.objects or key in self._later_dict_ids or key in self._replacements:
+            return True
+        self._viewed_dicts[key] = mapping
+        return False
 
     def is_frame(self, value: object) -> bool:
         return _is_frame_type(type(value))  # type: ignore[arg-type]
@@ -166,6 +172,15 @@ class ArgumentPickler(CodePickler):
         return constructor, arguments, (*layout, Reduction(list, (), None, iter(items)))
 
     def _pickle_parts(self, value: object) -> tuple[bytes, list[Any]]:
+        result = self._dump_argument(value)
+        if self._viewed_dicts:
+            self._later_dict_ids = self._viewed_dicts.keys() & self.objects.keys()
+            result = self._dump_argument(value) if self._later_dict_ids else result
+            self.objects |= self._viewed_dicts  # Another argument or a global may be that dict.
+            self._viewed_dicts, self._later_dict_ids = {}, set()
+        return result
+
+    def _dump_argument(self, value: object) -> tuple[bytes, list[Any]]:
         self.objects, self.has_buffers, self._nans = {}, False, None
         self._block_separator, self._pandas_objects = None, []
         self.dump(value)
