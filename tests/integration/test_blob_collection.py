@@ -7,6 +7,7 @@ import pytest
 
 from caravel.store.blobs import collector, pacing, queues, service, sweeper
 from caravel.store.blobs.disk_storage import DiskStorage
+from caravel.store.blobs.integer_files import save_integer
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from tests.blob_shard import (
     BlobReplica,
@@ -48,6 +49,19 @@ async def check_later_deletion(shard):
     await wait_until_async(lambda: shard.count_copies(blob_id) == 0)
     for replica in shard.replicas:
         await replica.service.wait_until_intact()
+
+
+@pytest.mark.parametrize("replica_index", [0, 1], ids=["leader", "follower"])
+@run_in_event_loop
+async def test_log_advances_to_the_swept_epoch_of_a_replica(tmp_path, replica_index):
+    async with open_blob_shard(tmp_path) as shard:
+        replica = shard.replicas[replica_index]
+        replica.stop()
+        save_integer(replica.directory / "v1/swept-epoch", 1000)
+        await replica.start()
+        shard.apply_log()
+        await wait_until_async(lambda: replica.ledger.gc_epoch >= 1000)
+        await check_later_deletion(shard)
 
 
 @run_in_event_loop

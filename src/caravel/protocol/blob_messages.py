@@ -120,6 +120,7 @@ class RequestCollection(Message):
 
     blob_ids: BlobIdBatch
     revocation_id: int = 0
+    swept_epoch: int = 0
 
 
 ClientToBlobServer = (

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Collection, Coroutine
 from caravel.protocol.blob_messages import RequestCollection
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId
-from caravel.store.blobs.host import BlobHost
+from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.queues import DelayQueue
@@ -21,6 +21,7 @@ ORPHAN_DELAY_S = 600.0
 RETRY_DELAY_S = 3.0
 _CONNECT_TIMEOUT_S = 0.5
 _REVOCATION_RETRY_DELAY_S = 0.1
+_EPOCH_RETRY_DELAY_S = 0.5
 _MAX_RECENT_REVOCATION_COUNT = 64
 
 
@@ -30,6 +31,8 @@ class BlobCollector:
     def __init__(
         self,
         host: BlobHost,
+        ledger: LedgerView,
+        get_swept_epoch: Callable[[], int],
         get_peer_links: Callable[[], list[BlobLink]],
         on_overflow: Callable[[bool], None],
         wait_for_sweep: Callable[[], Awaitable[None]],
@@ -37,6 +40,8 @@ class BlobCollector:
         """The argument of `on_overflow` says whether the dropped blobs were already due."""
         self._wait_for_sweep = wait_for_sweep
         self._host = host
+        self._ledger = ledger
+        self._get_swept_epoch = get_swept_epoch
         self._get_peer_links = get_peer_links
         self._released = DelayQueue(0.0, lambda: on_overflow(True))
         self._unclaimed = DelayQueue(ORPHAN_DELAY_S, lambda: on_overflow(False))
@@ -68,8 +73,9 @@ class BlobCollector:
         # A follower that lags repeats its request long after the leader has applied it.
         if request.revocation_id in self._recent_revocation_ids:
             return
-        if request.revocation_id:
-            self._host.propose_collection(CollectBlobs([], request.revocation_id))
+        if request.revocation_id or request.swept_epoch > self._ledger.gc_epoch:
+            command = CollectBlobs([], request.revocation_id, request.swept_epoch)
+            self._host.propose_collection(command)
         self._requested.add_ids(request.blob_ids)
 
     def handle_collection(self, command: CollectBlobs) -> None:
@@ -88,7 +94,7 @@ class BlobCollector:
         self.renew_revocation_id()
         self._is_revoked.clear()
         while not self._is_revoked.is_set() and not is_superseded():
-            if not self._host.propose_collection(CollectBlobs([], self._revocation_id)):
+            if not self._propose_collection([], self._revocation_id):
                 await self._send_to_peers(RequestCollection([], self._revocation_id))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_REVOCATION_RETRY_DELAY_S):
@@ -106,19 +112,33 @@ class BlobCollector:
             self._propose_batches(self._unclaimed, is_known_to_leader=False),
             self._propose_batches(self._unconfirmed, is_known_to_leader=False),
             self._propose_requests(),
+            self._advance_logged_epoch(),
         ]
+
+    def _propose_collection(self, blob_ids: list[BlobId], revocation_id: int = 0) -> bool:
+        command = CollectBlobs(blob_ids, revocation_id, self._get_swept_epoch())
+        return self._host.propose_collection(command)
+
+    async def _advance_logged_epoch(self) -> None:
+        """The sweeper would skip the new epochs of a log that is behind its `swept_epoch`."""
+        while True:
+            await asyncio.sleep(_EPOCH_RETRY_DELAY_S)  # A replay usually ends first.
+            if (swept_epoch := self._get_swept_epoch()) <= self._ledger.gc_epoch:
+                return
+            if not self._propose_collection([]):
+                await self._send_to_peers(RequestCollection([], swept_epoch=swept_epoch))
 
     async def _propose_batches(self, queue: DelayQueue, is_known_to_leader: bool) -> None:
         while True:
             blob_ids = await self._take_batch(queue)
             self._unconfirmed.add_ids(blob_ids)
-            if self._host.propose_collection(CollectBlobs(blob_ids)) or is_known_to_leader:
+            if self._propose_collection(blob_ids) or is_known_to_leader:
                 continue
             await self._send_to_peers(RequestCollection(blob_ids))
 
     async def _propose_requests(self) -> None:
         while True:
-            self._host.propose_collection(CollectBlobs(await self._take_batch(self._requested)))
+            self._propose_collection(await self._take_batch(self._requested))
 
     async def _take_batch(self, queue: DelayQueue) -> list[BlobId]:
         while True:

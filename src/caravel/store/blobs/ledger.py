@@ -21,6 +21,8 @@ class CollectBlobs(Message):
     blob_ids: list[BlobId]
     # If not 0, every earlier receipt becomes stale. The replica that chose it may have lost files.
     revocation_id: int = 0
+    # The new epoch exceeds it. A replica whose log has lost entries may have swept beyond the log.
+    swept_epoch: int = 0
 
 
 class _LedgerSnapshot(Record):
@@ -56,7 +58,7 @@ class BlobLedger:
         max_tombstone_count: int = MAX_BLOB_TOMBSTONE_COUNT,
     ) -> None:
         """Apply `command`. `referenced_ids` are those of its blobs that a run references now."""
-        self.gc_epoch += 1
+        self.gc_epoch = max(self.gc_epoch, command.swept_epoch) + 1
         if command.revocation_id:
             self.min_gc_epoch = self.gc_epoch
         for blob_id in command.blob_ids:

@@ -67,7 +67,12 @@ class BlobService:
             self._get_peer_links if config.object_storage is None else list,
         )
         self._collector = BlobCollector(
-            host, self._get_peer_links, self._request_scan, pacer.wait_for_sweep
+            host,
+            ledger,
+            lambda: self._sweeper.swept_epoch,
+            self._get_peer_links,
+            self._request_scan,
+            pacer.wait_for_sweep,
         )
         files = BlobFiles(directory, "disk" if config.object_storage is None else "object_storage")
         self._cleanup.callback(files.watcher.close)
