@@ -1,12 +1,12 @@
 """WRK3: a worker's pause must not count toward `timeout`, or spend a retry.
 
-A task needs 0.5 s outside pauses, and has timeout=1 and retries=0. Its worker and its executor are
-paused together for 0.8 s, as in a VM migration. In 0.4.0 such a pause always counted.
-A busy machine can use up the timeout by itself, so one of five attempts must complete.
+A task with timeout=3 and retries=0 waits for a file. Its worker and its executor are paused together
+30 times for 0.2 s, as in a VM migration. In 0.4.0 such a pause always counted.
 
-With --control, the pause lasts 3 s.
+With --control, there is one pause of 6 s.
 """
 
+import contextlib
 import os
 import signal
 import tempfile
@@ -25,13 +25,18 @@ from _common import (
 import caravel
 
 
-@caravel.task(timeout=1, retries=0)
+@caravel.task(timeout=3, retries=0)
 def compute_tile(pid_path):
     with caravel.write_atomically(pid_path) as temporary_path:
         temporary_path.write_text(str(os.getpid()))
-    for _ in range(10):
-        time.sleep(0.05)
+    wait_until(pid_path.with_name("released").exists)
     return "completed"
+
+
+def send_signal(pids, signal_number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):  # A timeout kills the executor.
+            os.kill(pid, signal_number)
 
 
 def run_paused_task():
@@ -45,20 +50,14 @@ def run_paused_task():
         run = client.submit(compute_tile.bind(pid_path))
         wait_until(pid_path.exists)
         pids = [worker.pid, int(pid_path.read_text())]
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        time.sleep(3 if IS_CONTROL else 0.8)
-        for pid in reversed(pids):
-            os.kill(pid, signal.SIGCONT)
+        for duration_s in [6] if IS_CONTROL else [0.2] * 30:
+            send_signal(pids, signal.SIGSTOP)
+            time.sleep(duration_s)
+            send_signal(reversed(pids), signal.SIGCONT)
+            time.sleep(0.005)
+        pid_path.with_name("released").touch()
         return get_outcome(run)
 
 
-def main():
-    for _ in range(5):
-        if (outcome := run_paused_task()) == "completed":
-            break
-    exit_with_verdict("completed", outcome)
-
-
 if __name__ == "__main__":
-    main()
+    exit_with_verdict("completed", run_paused_task())

@@ -1,39 +1,42 @@
 """Times a task without counting the time for which its worker was paused."""
 
 import asyncio
+import time
 from collections.abc import Callable
 
-_STEP_S = 0.1
-_PAUSE_THRESHOLD_S = 0.1
+_STEP_S = 0.05
+_PAUSE_THRESHOLD_S = 0.05
+# A late step counts at least this much, so a timeout also fires on a loop that is always late.
+_MIN_COUNTED_STEP_S = 0.01
 _MAX_COUNTED_STEP_S = 1.0
 
 
 class TaskTimer:
-    """Counts in steps. A step that ends late spanned a pause, and is not counted."""
+    """Counts in steps. A step that ends late may span a pause, so only its CPU time counts."""
 
     def __init__(self, timeout_s: float, on_timeout: Callable[[], None]) -> None:
         self._loop = asyncio.get_running_loop()
-        self._remaining_s = timeout_s
+        # The margin is the longest pause that can fall inside a step without making it late.
+        self._remaining_s = timeout_s + _STEP_S + _PAUSE_THRESHOLD_S
         self._on_timeout = on_timeout
-        self._start_step(may_repeat=True)
+        self._start_step()
 
     def cancel(self) -> None:
         self._handle.cancel()
 
-    def _start_step(self, may_repeat: bool) -> None:
+    def _start_step(self) -> None:
         step_s = min(self._remaining_s, _STEP_S)
         self._handle = self._loop.call_later(
-            step_s, self._end_step, step_s, self._loop.time(), may_repeat
+            step_s, self._end_step, step_s, self._loop.time(), time.thread_time()
         )
 
-    def _end_step(self, step_s: float, started_at: float, may_repeat: bool) -> None:
+    def _end_step(self, step_s: float, started_at: float, start_cpu_time_s: float) -> None:
         elapsed_s = max(self._loop.time() - started_at, step_s)
-        # Each step repeats at most once, so a timeout also fires on a loop that is always late.
-        if may_repeat and elapsed_s - step_s > _PAUSE_THRESHOLD_S:
-            self._start_step(may_repeat=False)
-            return
-        self._remaining_s -= min(elapsed_s, _MAX_COUNTED_STEP_S)
+        if elapsed_s - step_s > _PAUSE_THRESHOLD_S:
+            cpu_time_s = time.thread_time() - start_cpu_time_s
+            elapsed_s = min(max(cpu_time_s, _MIN_COUNTED_STEP_S), _MAX_COUNTED_STEP_S)
+        self._remaining_s -= elapsed_s
         if self._remaining_s > 0:
-            self._start_step(may_repeat=True)
+            self._start_step()
         else:
             self._on_timeout()
