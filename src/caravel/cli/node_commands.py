@@ -20,7 +20,13 @@ from caravel.cluster.inspection import (
 from caravel.cluster.polling import poll_until
 from caravel.cluster.shard_requests import call_shard
 from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
-from caravel.protocol.client_messages import DrainWorker, ListWorkers, WorkerInfo
+from caravel.protocol.client_messages import (
+    DrainWorker,
+    ListWorkerDisconnects,
+    ListWorkers,
+    WorkerDisconnect,
+    WorkerInfo,
+)
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import get_worker_address
 from caravel.protocol.lifetimes import NodeLifetime
@@ -103,15 +109,24 @@ def drain_worker(
             return True
         except CONNECT_ERRORS:
             # A live worker refuses an admin's role, and a firewall can hide it from this machine.
-            return time.monotonic() - absent_since > _RECONNECTION_TIMEOUT_S
+            is_overdue = time.monotonic() - absent_since > _RECONNECTION_TIMEOUT_S
+            return is_overdue and _has_closed_connection(config, worker_id)
         return False
 
     if wait and not poll_until(has_left, timeout, interval_s=0.2):
         raise CaravelError(
-            f"worker={worker!r} is still draining after timeout={timeout}; see `caravel nodes`"
+            f"worker={worker!r} is still draining, or does not answer, after timeout={timeout}; "
+            "see `caravel nodes`"
         )
     state = "drained" if wait else "draining"
     print_report({"id": worker_id, "state": state}, f"{worker} is {state}", as_json)
+
+
+def _has_closed_connection(config: ClusterConfig, worker_id: str) -> bool:
+    """Return False for a worker that the leader dropped for its silence, or has never seen."""
+    disconnects = call_shard(config, 0, ListWorkerDisconnects(), list[WorkerDisconnect])
+    own_disconnects = [item for item in disconnects if item.id == worker_id]
+    return bool(own_disconnects) and not own_disconnects[-1].was_silent
 
 
 def _list_workers(config: ClusterConfig, shard_index: int) -> list[WorkerInfo]:

@@ -32,6 +32,7 @@ class NodeProcess:
     pid: int = 0
     is_forked: bool = False
     is_ready: bool = False
+    is_draining: bool = False
     exit_code: int | None = None
     failure_reason: str | None = None
     started_at: float = dataclasses.field(default_factory=time.monotonic)
@@ -44,6 +45,9 @@ class NodeProcess:
 
     @property
     def is_drained(self) -> bool:
+        """A worker stays stopped after the start of its drain, even if it then crashes."""
+        if self.is_draining:
+            return not self.is_alive
         return isinstance(self.spec, messages.WorkerSpec) and self.exit_code == 0
 
 
@@ -193,6 +197,8 @@ class Launcher:
                 node.pid, node.address, node.is_ready = event.pid, event.address, True
             case messages.NodeFailed():
                 node.failure_reason = event.reason
+            case messages.NodeDraining():
+                node.is_draining = True
             case messages.NodeExited():
                 node.exited_at, node.exit_code = time.time(), event.exit_code
                 self.on_exit()

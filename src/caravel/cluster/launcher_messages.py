@@ -76,10 +76,16 @@ class NodeFailed(_Message):
     reason: str
 
 
+class NodeDraining(_Message):
+    """Sent by a worker at the start of its drain."""
+
+    name: str
+
+
 class NodeExited(_Message):
     name: str
     exit_code: int  # The negated signal number if a signal ended the process.
 
 
 LauncherCommand = StartNode | SignalNode
-NodeEvent = NodeStarted | NodeReady | NodeFailed | NodeExited
+NodeEvent = NodeStarted | NodeReady | NodeFailed | NodeDraining | NodeExited

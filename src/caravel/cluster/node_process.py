@@ -1,5 +1,6 @@
 """The body of a node process, after the launcher has forked it."""
 
+import contextlib
 import logging
 import os
 import signal
@@ -8,7 +9,14 @@ from pathlib import Path
 
 import msgspec
 
-from caravel.cluster.launcher_messages import NodeFailed, NodeReady, StartNode, StoreSpec
+from caravel.cluster.launcher_messages import (
+    NodeDraining,
+    NodeEvent,
+    NodeFailed,
+    NodeReady,
+    StartNode,
+    StoreSpec,
+)
 from caravel.cluster.layout import get_log_file
 from caravel.cluster.node_logging import configure_logging
 from caravel.cluster.process_control import set_parent_death_signal, set_process_name
@@ -48,14 +56,18 @@ def run_node(
     spec, config = command.spec, command.config
     directory = Path(spec.directory)
 
-    def report_outcome(event: NodeReady | NodeFailed) -> None:
-        if parent_socket.fileno() != -1:
-            with parent_socket:
-                parent_socket.send(msgspec.msgpack.encode(event))
+    is_ready = False
+    parent_socket.set_inheritable(False)
+
+    def send_event(event: NodeEvent) -> None:
+        with contextlib.suppress(ConnectionError):  # The launcher is stopping its nodes.
+            parent_socket.send(msgspec.msgpack.encode(event))
 
     def report_ready(address: str) -> None:
+        nonlocal is_ready
+        is_ready = True
         logger.info("ready at address=%s", address)
-        report_outcome(NodeReady(spec.name, os.getpid(), address))
+        send_event(NodeReady(spec.name, os.getpid(), address))
 
     def prepare_blob_process() -> None:
         parent_socket.close()
@@ -90,11 +102,14 @@ def run_node(
                 spec.pool,
                 command.lifetime,
             )
-            run_worker_node(config, settings, report_ready)
+            run_worker_node(
+                config, settings, report_ready, lambda: send_event(NodeDraining(spec.name))
+            )
     except Exception as error:
         logger.exception("failed")
         reason = str(error) if isinstance(error, CaravelError | OSError) else repr(error)
-        report_outcome(NodeFailed(spec.name, reason[:MAX_ERROR_SIZE]))
+        if not is_ready:
+            send_event(NodeFailed(spec.name, reason[:MAX_ERROR_SIZE]))
         return (
             os.EX_CONFIG
             if isinstance(error, IncompatibleVersionError) and isinstance(spec, StoreSpec)

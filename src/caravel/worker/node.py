@@ -50,9 +50,16 @@ MMAP_THRESHOLD_SIZE = 1 * MIB
 
 
 class WorkerNode:
-    def __init__(self, config: ClusterConfig, settings: WorkerSettings, listener: Listener) -> None:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        settings: WorkerSettings,
+        listener: Listener,
+        on_drain: Callable[[], None],
+    ) -> None:
         worker_id = generate_worker_id(listener.address, compute_cpu_type())
         self._config = config
+        self._on_drain = on_drain
         self._loop = asyncio.get_running_loop()
         self._network = WorkerNetwork(worker_id, config, settings)
         blob_client = BlobClient(self._network.shards, config.credentials)
@@ -85,6 +92,7 @@ class WorkerNode:
             self._runner.close()
 
     async def _drain_worker(self) -> None:
+        self._on_drain()
         logger.info("draining")
         self._scheduler.start_drain()
         try:
@@ -186,7 +194,10 @@ def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any])
 
 
 def run_worker_node(
-    config: ClusterConfig, settings: WorkerSettings, on_ready: Callable[[str], None]
+    config: ClusterConfig,
+    settings: WorkerSettings,
+    on_ready: Callable[[str], None],
+    on_drain: Callable[[], None],
 ) -> None:
     async def run_node() -> None:
         asyncio.get_running_loop().set_exception_handler(_handle_loop_error)
@@ -194,7 +205,7 @@ def run_worker_node(
         listener = Listener(config.credentials)
         await listener.start(join_address(settings.host, 0))
         try:
-            node = WorkerNode(config, settings, listener)
+            node = WorkerNode(config, settings, listener, on_drain)
             await node.run_until_drained(lambda: on_ready(listener.address))
         finally:
             # A late callback must not change the exit code, or the supervisor would restart it.
