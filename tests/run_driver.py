@@ -97,10 +97,10 @@ class RunDriver:
             is_restore = self.record.outputs[task_index] is not None
         return self.apply_command(CommitTask, worker_id, task_index, epoch, output, is_restore, 8)
 
-    def fail_attempt(self, worker_id, task_index, kind):
+    def fail_attempt(self, worker_id, task_index, kind, type_name="OSError"):
         epoch, failure = (
             self.claim_task(worker_id, task_index).epoch,
-            TaskFailure(kind, "OSError", ""),
+            TaskFailure(kind, type_name, ""),
         )
         self.apply_command(FailAttempt, worker_id, task_index, epoch, failure)
 

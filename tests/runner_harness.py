@@ -86,6 +86,9 @@ class RunnerHarness:
     def get_shard_period(self, run_id):
         return None
 
+    def has_peers(self):
+        return False
+
     def reserve_upload(self, run_id, size, queued_size):
         return False
 

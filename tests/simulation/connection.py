@@ -16,7 +16,7 @@ class FakeConnection:
     def __init__(self, clock, network, node, process, message_type):
         self.node, self.process = node, process
         self.peer = None
-        self.is_closed = False
+        self.is_closed = self.has_received_eof = False
         self.on_message = self.on_close = lambda *_: None
         self._clock, self._network = clock, network
         self._decoder = get_decoder(message_type)
@@ -57,10 +57,11 @@ class FakeConnection:
         elif self.peer.process.is_alive:
             self.peer.process.run_step(self.peer.receive_frame, self._frames.popleft())
         else:
-            self.process.run_step(self.close)
+            self.process.run_step(self.receive_frame, None)
 
     def receive_frame(self, frame):
         if frame is None:
+            self.has_received_eof = not self.is_closed
             self.close()
         elif not self.is_closed:
             self.on_message(self._decoder.decode(frame))

@@ -368,6 +368,16 @@ def test_task_tries_every_worker_with_a_fault_and_fails_at_a_repeat():
     assert run.record.status == "failed"
 
 
+def test_repeated_upload_faults_spend_no_attempt():
+    run = RunDriver([[]], retries=0)
+    for _ in range(20):
+        run.fail_attempt("isolated", 0, "worker_fault", "StoreUnreachable")
+    run.fail_attempt("healthy", 0, "crash")
+    assert run.claim_task("healthy", 0).repeated_upload_fault_count == 19
+    run.commit_task("healthy", 0)
+    assert run.record.status == "completed"
+
+
 def test_second_absence_of_a_holder_gets_the_whole_timeout():
     run = RunDriver([[], [0]])
     run.commit_task("holder", 0)

@@ -6,6 +6,7 @@ import pytest
 
 from caravel.graph.compiler import compile_keyed_graph
 from caravel.protocol import limits
+from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.placement import Backlog, TaskHandle
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import (
@@ -19,6 +20,7 @@ from caravel.protocol.worker_messages import (
     OutputsConsumed,
     Register,
 )
+from caravel.store.commands import ReleaseWorker
 from caravel.store.leader.stalls import describe_stall
 from caravel.store.leader.worker_gateway import (
     ACTIVE_SILENCE_TICK_COUNT,
@@ -48,6 +50,22 @@ def register_worker(gateway, worker_id, python_version="3.11"):
     gateway.accept_connection(connection)
     connection.on_message(Register(worker_id, "worker", 8, python_version))
     return messages
+
+
+@pytest.mark.parametrize(
+    ("has_received_eof", "restarted_time", "expected_exits"),
+    [(True, 1.0, [True]), (False, 1.0, [False, True]), (False, 2.0, [False])],
+)
+def test_exit_needs_an_end_of_file_or_a_restart(has_received_eof, restarted_time, expected_exits):
+    table, commands = create_table(), []
+    table.worker_ids.add("host:1/a")
+    gateway = WorkerGateway(Mock(table=table), Mock(add_command=commands.append), list)
+    lifetimes = NodeLifetime(1.0), NodeLifetime(restarted_time).add_restart(3.0, -9, 4.0)
+    for worker_id, lifetime in zip(["host:1/a", "host:2/b"], lifetimes, strict=True):
+        gateway.accept_connection(connection := Mock(has_received_eof=has_received_eof))
+        connection.on_message(Register(worker_id, "worker", 8, "3.11", lifetime=lifetime))
+        connection.on_close()
+    assert commands == [ReleaseWorker("host:1/a", has_exited) for has_exited in expected_exits]
 
 
 def test_inline_code_precedes_its_first_spec_on_each_connection():

@@ -113,6 +113,7 @@ class TaskSpec(Record):
     successor_share: float = 0.0  # Its successors, each divided among its uncommitted inputs.
     sibling_outputs: list[OutputReference] = []  # Other inputs of the joins that wait only for it.
     relay: WorkerId | None = None  # It got tasks of the same fan-out, and so their shared inputs.
+    repeated_upload_fault_count: int = 0  # See `FaultCounts`.
     random_seed: bytes = b""  # See `build_task_seed`.
     is_recovery: bool = False  # A restore, or a task that has lost an owner.
 
@@ -150,6 +151,9 @@ FailureKind = Literal[
     "declined",  # The function has not started, and this worker cannot run it.
     "worker_fault",  # The worker's machine failed the attempt, for example with a full disk.
 ]
+
+
+STORE_UNREACHABLE_TYPE_NAME = "StoreUnreachable"
 
 
 class TaskFailure(Record):

@@ -247,7 +247,7 @@ class Ownership(Message):
     # For a draining worker: the outputs it holds that an uncommitted task still needs.
     needed_outputs: dict[RunId, list[OutputReference]]
     loads: list[Load] = []
-    has_peers: bool = True  # For a draining worker: another could take its tasks and outputs.
+    has_peers: bool = True  # Another worker could take its tasks and outputs.
     # The bytes of unverified outputs that the worker may store until the next reply.
     upload_allowance: int = 0
 

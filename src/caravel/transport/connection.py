@@ -65,6 +65,7 @@ class Connection(asyncio.Protocol):
         self.signing_key: bytes  # Set on an accepted connection. The same on every node.
         self.traffic = TrafficCounts()
         self.is_closed = False
+        self.has_received_eof = False  # The peer closed it. A firewall can also send a reset.
         self.is_writing_paused = False
         self.on_message: Callable[[Any], None] = _ignore_event
         self.on_close: Callable[[], None] = _ignore_event
@@ -241,6 +242,7 @@ class Connection(asyncio.Protocol):
                 raise RuntimeError(f"cannot handle a {type(message).__name__}") from error
 
     def eof_received(self) -> None:
+        self.has_received_eof = True
         self.close()
 
     def connection_lost(self, exc: Exception | None) -> None:

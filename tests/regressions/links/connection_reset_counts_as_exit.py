@@ -1,9 +1,8 @@
-# known-issue: N233
 # requires: root ip nft
 # marks: slow
 """WRK6, DUR10: a firewall resets a live holder's connections for 4 s, and its run fails at once.
 
-The leader takes any close that it did not start for the worker's exit, so a `DigestMismatch` skips
+In 0.4.0 any close that the leader did not start was the worker's exit, so a `DigestMismatch` skipped
 the 12 s in which the holder may return. `--control` drops the same packets. Needs root and nft.
 """
 

@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterable
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate
 from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.tasks import STORE_UNREACHABLE_TYPE_NAME
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import RunRecord
 from caravel.store.runs.table import RunTable
@@ -143,6 +144,11 @@ def describe_stall(record: RunRecord, registry: WorkerRegistry) -> str | None:
         return "its ready tasks were offered, and no worker has claimed them yet"
     if registry.sessions.keys().isdisjoint(owners):
         return "the workers that own its tasks are disconnected; the tasks are being reassigned"
+    for task_index, assignment in assignments.items():
+        faults, worker_id = record.fault_counts.get(task_index), assignment.owner or ""
+        error_text = faults.worker_errors.get(worker_id, "") if faults else ""
+        if error_text.startswith(STORE_UNREACHABLE_TYPE_NAME):
+            return f"{worker_id=} repeats a task whose upload reached no majority of the replicas"
     if any(record.outputs[task_index] is not None for task_index in assignments):
         return "outputs that were lost with a worker are being recomputed"
     return None

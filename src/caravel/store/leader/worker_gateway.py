@@ -266,7 +266,9 @@ class WorkerGateway:
                 self.reports.record_disconnect(session)
                 self.registry.remove_session(worker_id)
                 self._directed_offers.record_disconnect()
-                if not session.is_suspected and worker_id in self._state.table.worker_ids:
+                if not connection.has_received_eof:
+                    self.reports.record_unconfirmed_exit(registration)
+                elif not session.is_suspected and worker_id in self._state.table.worker_ids:
                     self._exited_ids.add(worker_id)
                 if len(self._releasing_ids) < MAX_PENDING_RELEASE_COUNT:
                     self._release_worker(worker_id)
@@ -277,6 +279,9 @@ class WorkerGateway:
         if worker_id in self.registry.sessions:
             self.registry.remove_session(worker_id).connection.close()
         self._exited_ids.discard(worker_id)
+        if exited_id := self.reports.pop_confirmed_exit(registration):
+            self._releasing_ids.add(exited_id)
+            add_command(ReleaseWorker(exited_id, has_exited=True))
         capacity = AddWorkerCapacity(
             registration.pool, registration.slot_count, registration.memory_limit
         )
@@ -324,7 +329,8 @@ class WorkerGateway:
         for message in list_output_corrections(self._state, session):
             session.connection.defer_message(message)
         ownership = build_ownership(self._state, self.hints, session)
-        ownership.has_peers = bool(session.group.sessions or self.registry.previous_worker_count)
+        peer_count = len(session.group.sessions) - session.is_available
+        ownership.has_peers = bool(peer_count or self.registry.previous_worker_count)
         ownership.upload_allowance = self.compute_upload_allowance(len(self.registry.sessions))
         self._writes.send_ownership(session, ownership)
 

@@ -1,6 +1,6 @@
 """Transitions of a run after an attempt that produced no accepted output."""
 
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.tasks import STORE_UNREACHABLE_TYPE_NAME, TaskFailure
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.store.runs.record import Decline, FaultCounts
 from caravel.store.runs.restores import abandon_restore
@@ -26,18 +26,24 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
     execution_count = 1
     if record.outputs[task_index] is not None and run.context.rules.version > 1:
         execution_count = faults.restore_count + 2
+    is_new_fault = (
+        failure.kind == "worker_fault"
+        and command.worker_id not in faults.worker_errors
+        and faults.worker_fault_count < run.context.rules.max_faulty_worker_count
+    )
+    is_upload_fault = (
+        failure.kind == "worker_fault" and failure.type_name == STORE_UNREACHABLE_TYPE_NAME
+    )
     if failure.kind == "declined":
         template_index = run.get_template_index(task_index)
         decline = record.declines.setdefault(template_index, Decline(failure, {}))
         decline.worker_ids[command.worker_id] = None
         can_retry = True
+    elif is_upload_fault and not is_new_fault and run.context.rules.version >= 4:
+        faults.repeated_upload_fault_count += 1  # A partition stalls a run, and never fails it.
+        can_retry = True
     elif failure.kind in ("crash", "worker_fault"):
         faults.crash_count += 1
-        is_new_fault = (
-            failure.kind == "worker_fault"
-            and command.worker_id not in faults.worker_errors
-            and faults.worker_fault_count < run.context.rules.max_faulty_worker_count
-        )
         faults.worker_fault_count += is_new_fault
         crash_count = faults.crash_count - faults.worker_fault_count * (failure.kind == "crash")
         can_retry = is_new_fault or crash_count <= (max_crash_count - 1) * execution_count
@@ -68,7 +74,7 @@ def _compute_retry_delay_s(run: ActiveRun, task_index: int, faults: FaultCounts)
     attempt_count = faults.failure_count + faults.crash_count
     attempt_count -= max(faults.worker_fault_count - rules.max_crash_count, 0)
     # A larger power would overflow a float.
-    delay_s = first_delay_s * (1 << min(attempt_count - 1, 100))
+    delay_s = first_delay_s * (1 << min(max(attempt_count - 1, 0), 100))
     return min(delay_s, max(rules.max_retry_delay_ms / 1000, first_delay_s))
 
 

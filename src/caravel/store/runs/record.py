@@ -88,6 +88,7 @@ class FaultCounts(Record):
     worker_fault_count: int = (
         0  # Of `crash_count`, the faults of workers that were new to the task.
     )
+    repeated_upload_fault_count: int = 0  # The `StoreUnreachable` faults beyond those.
 
 
 class Decline(Record):

@@ -111,6 +111,7 @@ class ActiveRun:
             spec.must_claim_start = not record.assignments[task_index].is_started
             spec.is_recovery = True
         if faults:
+            spec.repeated_upload_fault_count = faults.repeated_upload_fault_count
             spec.is_recovery |= faults.loss_count > 0
             spec.must_claim_start |= faults.loss_count >= limits.START_CLAIM_LOSS_COUNT
             loss_count = limits.START_CLAIM_LOSS_COUNT + faults.started_loss_count

@@ -8,7 +8,7 @@ from caravel.protocol.blob_messages import Ping
 from caravel.protocol.errors import BlobMissingError, CaravelError
 from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
 from caravel.protocol.limits import MAX_EXCLUDED_WORKER_COUNT
-from caravel.protocol.tasks import TaskFailure, TaskSpec
+from caravel.protocol.tasks import STORE_UNREACHABLE_TYPE_NAME, TaskFailure, TaskSpec
 from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.download import ReplicaDownload
 from caravel.store.blobs.link import BlobLink
@@ -19,6 +19,20 @@ PROBE_TIMEOUT_S = 5.0
 class BlobFaultError(Exception):
     def __init__(self, failure: TaskFailure) -> None:
         self.failure = failure
+
+
+def may_report_upload_fault(
+    spec: TaskSpec, worker_id: str, has_peers: bool, attempt_index: int
+) -> bool:
+    """Return whether the failure of upload attempt `attempt_index` may move the task.
+
+    Each repeated report needs one more attempt, whose timeout doubles. So an upload still ends if
+    every worker's link is only slow.
+    """
+    excluded_ids = spec.excluded_worker_ids
+    if worker_id not in excluded_ids and len(excluded_ids) < MAX_EXCLUDED_WORKER_COUNT:
+        return True
+    return has_peers and attempt_index >= spec.repeated_upload_fault_count
 
 
 class BlobFaultDetector:
@@ -51,8 +65,8 @@ class BlobFaultDetector:
             )
             raise BlobFaultError(TaskFailure("worker_loss", "BlobLost", message))
 
-    async def check_upload(self, spec: TaskSpec, worker_id: str, period: int | None) -> None:
-        """Raise `BlobFaultError` if this worker reaches no majority, and has not said so before."""
+    async def check_upload(self, run_id: RunId, period: int | None) -> None:
+        """Raise `BlobFaultError` if this worker reaches no majority of the shard's replicas."""
 
         async def is_reachable(link: BlobLink) -> bool:
             with contextlib.suppress(CaravelError):
@@ -60,18 +74,13 @@ class BlobFaultDetector:
                 return True
             return False
 
-        excluded_ids = spec.excluded_worker_ids
-        if (
-            worker_id in excluded_ids
-            or len(excluded_ids) >= MAX_EXCLUDED_WORKER_COUNT
-            or not self._is_uninterrupted(spec.run_id, period)
-        ):
+        if not self._is_uninterrupted(run_id, period):
             return
-        links = self._blob_client.list_links(get_shard_index(spec.run_id))
+        links = self._blob_client.list_links(get_shard_index(run_id))
         reachable_count = sum(await asyncio.gather(*map(is_reachable, links)))
-        if 2 * reachable_count <= len(links) and self._is_uninterrupted(spec.run_id, period):
+        if 2 * reachable_count <= len(links) and self._is_uninterrupted(run_id, period):
             message = f"the worker reaches {reachable_count} of the shard's {len(links)} replicas"
-            raise BlobFaultError(TaskFailure("worker_fault", "StoreUnreachable", message))
+            raise BlobFaultError(TaskFailure("worker_fault", STORE_UNREACHABLE_TYPE_NAME, message))
 
     def _is_uninterrupted(self, run_id: RunId, period: int | None) -> bool:
         return period is not None and period == self.get_shard_period(run_id)

@@ -31,7 +31,11 @@ from caravel.worker.data.arena import round_to_pages
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.plane import DataPlane
 from caravel.worker.execution.blob_cache import BlobCache
-from caravel.worker.execution.blob_faults import BlobFaultDetector, BlobFaultError
+from caravel.worker.execution.blob_faults import (
+    BlobFaultDetector,
+    BlobFaultError,
+    may_report_upload_fault,
+)
 from caravel.worker.execution.blob_retries import retry_blob_transfer
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.execution_builder import (
@@ -481,7 +485,13 @@ class TaskRunner:
 
     async def _upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         attempt = functools.partial(attempt_upload, self._store, self._blob_client, spec, output)
-        check_fault = functools.partial(self._faults.check_upload, spec, self._worker_id)
+        attempt_indices = itertools.count()
+
+        async def check_fault(period: int | None) -> None:
+            has_peers = self.events.has_peers()
+            if may_report_upload_fault(spec, self._worker_id, has_peers, next(attempt_indices)):
+                await self._faults.check_upload(spec.run_id, period)
+
         try:
             is_uploaded = await retry_blob_transfer(
                 spec.run_id, attempt, self.events.get_shard_period, check_fault

@@ -197,6 +197,9 @@ class Dispatcher:
         is_suspended = shard_index in state.suspended_shard_indices
         return None if is_suspended else state.suspension_counts[shard_index]
 
+    def has_peers(self) -> bool:
+        return self._state.has_peers
+
     def reserve_upload(self, run_id: RunId, size: int, queued_size: int) -> bool:
         allowances, shard_index = self._state.upload_allowances, get_shard_index(run_id)
         if has_room := size + queued_size <= allowances[shard_index]:

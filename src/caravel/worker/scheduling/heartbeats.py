@@ -227,6 +227,7 @@ class HeartbeatExchange:
         state, shard = self._state, self._shards[shard_index]
         shard.is_awaiting_reply = shard.is_new_connection = False
         state.upload_allowances[shard_index] = ownership.upload_allowance
+        state.has_peers = ownership.has_peers
         for run_id in ownership.finished_run_ids:
             if run := state.runs.get(run_id):
                 self._runner.release_run(run_id)

@@ -14,6 +14,9 @@ class RunnerListener(Protocol):
     def get_shard_period(self, run_id: RunId) -> int | None:
         """Return a number that stays equal while the run's shard answers, and else None."""
 
+    def has_peers(self) -> bool:
+        """Return whether another worker could take a task of this one."""
+
     def reserve_upload(self, run_id: RunId, size: int, queued_size: int) -> bool:
         """Return whether the run's shard has room for an output that need not be durable."""
 

@@ -63,6 +63,7 @@ class WorkerState:
         self.suspended_shard_indices: set[int] = set()
         self.suspension_counts: Counter[int] = Counter()  # By shard index.
         self.upload_allowances: Counter[int] = Counter()  # Likewise. See `Ownership`.
+        self.has_peers = False  # By the latest `Ownership`.
         self._sequence_numbers = itertools.count()
 
     def track_run(self, run_id: RunId) -> LocalRun:
