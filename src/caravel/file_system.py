@@ -1,6 +1,8 @@
 """Complete and durable writes. Every function blocks."""
 
+import errno
 import os
+import shutil
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -15,6 +17,11 @@ def write_fully(descriptor: int, data: bytes | memoryview, offset: int) -> None:
 def open_without_symlink(path: str, flags: int) -> int:
     """An `opener` for a path that task code could replace with a link to a file hidden from it."""
     return os.open(path, flags | os.O_NOFOLLOW, 0o600)
+
+
+def require_free_space(directory: Path, size: int) -> None:
+    if (free_size := shutil.disk_usage(directory).free) < size:
+        raise OSError(errno.ENOSPC, f"{directory} has {free_size=}, below the required {size=}")
 
 
 def sync_path(path: os.PathLike[str]) -> None:

@@ -355,3 +355,21 @@ def test_oversized_failure_fits_in_a_log_entry(tmp_path):
             return await shard.follower.history.list_runs(ListRuns(10))
 
     assert [info.status for info in asyncio.run(fail_task())] == ["failed"]
+
+
+def test_held_commands_keep_their_order_and_let_a_submission_pass(tmp_path):
+    async def hold_commands():
+        with contextlib.ExitStack() as stack:
+            shard, header = FuzzedShard(tmp_path, stack), RunHeader(f"{2:028x}", None, "ada", 0)
+            shard.batcher.set_task_hold(True)
+            shard.execute_operation(AddRun(header, build_plan([[]]), 0, RECEIPTS, None))
+            record = shard.follower.table.runs[header.run_id].record
+            assignments, tasks = record.assignments, [(0, record.epochs[0])]
+            for worker_id in WORKER_IDS:
+                shard.send_message(worker_id, ClaimTasks(worker_id, 0, header.run_id, tasks))
+            assert not assignments[0].owner
+            shard.batcher.set_task_hold(False)
+            shard.apply_proposals()
+            assert assignments[0].owner == WORKER_IDS[0]
+
+    asyncio.run(hold_commands())

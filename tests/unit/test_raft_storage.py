@@ -244,3 +244,14 @@ def test_erasure_between_appends_removes_only_superseded_records(monkeypatch, is
     assert not any(b"password" in file.read() for file in files)
     assert wal.is_intact()
     assert read_bodies(files) == (bodies, False)
+
+
+def test_restart_after_a_reboot_does_not_copy_the_log():
+    files, marker = FakeDisk(None).wal_files, FakeMarker(CrashPoint())
+    storage = RaftStorage(WriteAheadLog(files, preallocation_size=64), marker, Random(0))
+    state = storage.recover(lambda snapshot: True).hard_state
+    storage.write(WriteBatch(state, 1, 1, [Entry(1, b"payload")]))
+    recovered = RaftStorage(WriteAheadLog(files), marker, Random(1)).recover(lambda snapshot: True)
+    assert recovered.hard_state.nonce != state.nonce
+    assert recovered.entries == [Entry(1, b"payload")]
+    assert sum(file.read().count(b"payload") for file in files) == 1

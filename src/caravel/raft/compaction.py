@@ -8,9 +8,11 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 
+from caravel.file_system import require_free_space
 from caravel.protocol.errors import CorruptStateError
 from caravel.protocol.limits import (
     MAX_RAFT_LOG_BYTES,
+    MIN_FREE_LOG_DISK_SIZE,
     RAFT_RETAINED_LOG_BYTES,
     RAFT_SNAPSHOT_INTERVAL_BYTES,
 )
@@ -92,13 +94,13 @@ class SnapshotManager:
         self._catch_ups: dict[int, tuple[int, float]] = {}
         self._handover_count: int | None = None  # Since this replica found its state corrupt.
         self._is_saving = False
-        self._applied_bytes = self.snapshot_size = 0
+        self._applied_bytes = self._snapshot_size = 0
 
     def record_applied_bytes(self, byte_count: int) -> None:
         """Count applied log bytes, and start a snapshot when they exceed the interval."""
         self._applied_bytes += byte_count
         # Scaling with the state bounds the snapshot cost per log byte.
-        interval = max(RAFT_SNAPSHOT_INTERVAL_BYTES, self.snapshot_size)
+        interval = max(RAFT_SNAPSHOT_INTERVAL_BYTES, self._snapshot_size)
         if self._applied_bytes >= min(interval, MAX_RAFT_LOG_BYTES):
             self.start_snapshot()
 
@@ -143,7 +145,10 @@ class SnapshotManager:
                 snapshot, covered_bytes = log.describe_applied_state(), self._applied_bytes
                 if snapshot.index > log.snapshot.index:
                     await self._state_machine.save_snapshot(staging)
-                    self.snapshot_size = get_directory_size(staging)
+                    self._snapshot_size = get_directory_size(staging)
+                    # The log's next base record repeats the entries since the capture.
+                    copied_size = self._applied_bytes - covered_bytes
+                    require_free_space(staging, copied_size + MIN_FREE_LOG_DISK_SIZE)
                     await asyncio.to_thread(write_manifest, staging)
                     await asyncio.to_thread(self._store.publish, staging, snapshot.index)
                     log.compact(snapshot, self._compute_retained_bytes(snapshot.index))

@@ -5,7 +5,7 @@ import shutil
 import time
 from pathlib import Path
 
-from caravel.protocol.limits import RAFT_SNAPSHOT_INTERVAL_BYTES
+from caravel.protocol.limits import MIN_FREE_LOG_DISK_SIZE
 from caravel.raft.background import WalWriter
 from caravel.raft.compaction import SnapshotManager
 from caravel.raft.core import RaftCore
@@ -54,10 +54,9 @@ class LogEraser:
                 await asyncio.sleep(min(interval_s, MAX_ERASURE_INTERVAL_S))
 
     def _can_erase(self) -> bool:
-        """A corrupt log may have the last copy of a record. A snapshot needs disk space."""
-        min_free_size = self._snapshots.snapshot_size + RAFT_SNAPSHOT_INTERVAL_BYTES
+        """A corrupt log may have the last copy of a record. An overwrite can need disk space."""
         return (
             self._core.voter.trust is Trust.VERIFIED
             and self._directory.exists()
-            and shutil.disk_usage(self._directory).free >= min_free_size
+            and shutil.disk_usage(self._directory).free >= MIN_FREE_LOG_DISK_SIZE
         )

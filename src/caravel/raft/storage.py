@@ -103,17 +103,20 @@ class RaftStorage:
         trust = Trust.DAMAGED if is_corrupt else self._assess_trust(recovered.hard_state, records)
         assert recovered.snapshot is not None
         if not load_snapshot(recovered.snapshot):
-            recovered, trust = _create_empty_state(Trust.DAMAGED), Trust.DAMAGED
+            recovered, trust, is_corrupt = _create_empty_state(Trust.DAMAGED), Trust.DAMAGED, True
         if trust is Trust.UNVERIFIED and not _has_membership(recovered):
             state = recovered.hard_state
             state = replace(state, inherited_nonce=state.inherited_nonce or state.nonce)
             recovered = replace(recovered, hard_state=state)
         if trust < Trust.VERIFIED:
-            return self._renew_nonce(recovered, trust)
+            return self._renew_nonce(recovered, trust, is_corrupt)
         # The last record may have come from the page cache, unsynced or ahead of the marker.
+        self._append_hard_state(recovered)
+        return recovered
+
+    def _append_hard_state(self, recovered: WriteBatch) -> None:
         next_index = recovered.first_index + len(recovered.entries)
         self.write(WriteBatch(recovered.hard_state, recovered.commit_index, next_index, []))
-        return recovered
 
     def force_verification(self, min_term: int = 0) -> None:
         """Make the replica count as verified, whatever it has lost.
@@ -121,11 +124,12 @@ class RaftStorage:
         `min_term` should exceed every term and membership version that the shard has reached.
         A log of the abandoned history then wins no election, and no client refuses the new leader.
         """
-        recovered = _replay_records(self._wal.recover()[0])
+        records, is_corrupt = self._wal.recover()
+        recovered = _replay_records(records)
         state = replace(recovered.hard_state, is_forked=False)
         if min_term > state.term:
             state = replace(state, term=min_term, voted_for=None)
-        self._renew_nonce(replace(recovered, hard_state=state), Trust.FORCED)
+        self._renew_nonce(replace(recovered, hard_state=state), Trust.FORCED, is_corrupt)
 
     def _assess_trust(self, state: HardState, records: list[Record]) -> Trust:
         marker = self._marker.read()
@@ -141,12 +145,16 @@ class RaftStorage:
         is_stopped = version == _STOPPED_MARKER_VERSION
         return min(state.trust, Trust.UNVERIFIED if is_stopped else Trust.DAMAGED)
 
-    def _renew_nonce(self, recovered: WriteBatch, trust: Trust) -> WriteBatch:
+    def _renew_nonce(self, recovered: WriteBatch, trust: Trust, is_corrupt: bool) -> WriteBatch:
         state = replace(recovered.hard_state, nonce=draw_nonce(self._random), trust=trust)
         renewed = replace(recovered, hard_state=state)
         # A new salt disowns the records that lie beyond a corrupt one.
-        self._wal.salt = draw_nonce(self._random)
-        self.write(renewed)
+        salt = draw_nonce(self._random)
+        if is_corrupt or not self._wal.salt:
+            self._wal.salt = salt
+            self.write(renewed)
+        else:
+            self._append_hard_state(renewed)  # A full disk has no room for a copy of the log.
         return renewed
 
 

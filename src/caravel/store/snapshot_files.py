@@ -6,6 +6,8 @@ from pathlib import Path
 
 import msgspec
 
+from caravel.file_system import require_free_space
+from caravel.protocol.limits import MIN_FREE_LOG_DISK_SIZE
 from caravel.protocol.versions import remove_format_version
 from caravel.store.history.run_history import RunHistory
 from caravel.store.state import ShardSnapshot
@@ -22,6 +24,7 @@ async def write_snapshot(
     """Write `snapshot` and sync the history, after which the log may be truncated."""
     data = bytearray([SNAPSHOT_FORMAT_VERSION])
     msgspec.msgpack.Encoder().encode_into(await snapshot, data, len(data))
+    await asyncio.to_thread(require_free_space, directory, len(data) + MIN_FREE_LOG_DISK_SIZE)
     await asyncio.to_thread((directory / STATE_FILE_NAME).write_bytes, data)
     await history.sync()
 

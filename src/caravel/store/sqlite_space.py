@@ -10,7 +10,7 @@ import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 
-from caravel.protocol.limits import KIB, MIB
+from caravel.protocol.limits import KIB, MIB, MIN_FREE_LOG_DISK_SIZE
 
 _INCREMENTAL_VACUUM_MODE = 2
 _MIN_STEP_SIZE = 64 * KIB
@@ -35,7 +35,8 @@ def suppress_full_disk_error() -> Iterator[None]:
 
 def has_room(path: Path, write_size: int) -> bool:
     """A write needs its size twice, until its checkpoint. It must leave room for a deletion."""
-    return shutil.disk_usage(path.parent).free >= 2 * write_size + min(write_size, _MAX_STEP_SIZE)
+    reserve_size = write_size and max(min(write_size, _MAX_STEP_SIZE), MIN_FREE_LOG_DISK_SIZE)
+    return shutil.disk_usage(path.parent).free >= 2 * write_size + reserve_size
 
 
 def truncate_wal(connection: sqlite3.Connection) -> bool:

@@ -44,12 +44,14 @@ def fill_disks(client, paths):
     """Return the completed runs, and the run that waits for space."""
     runs = []
     while True:
-        free_size = min(list_free_sizes(paths)) * MIB
+        free_sizes = [size * MIB for size in list_free_sizes(paths)]
         # The store refuses runs below 10% of free space, so the last run starts above that.
-        size = RUN_SIZE if free_size > RUN_SIZE + DISK_SIZE // 7 else free_size
+        is_last = min(free_sizes) <= RUN_SIZE + DISK_SIZE // 7
+        # An output needs only two replicas, and those that lag have more room.
+        size = sum(free_sizes) // 2 if is_last else RUN_SIZE
         run = client.submit(generate_bytes.map(range(size // OUTPUT_SIZE), size=OUTPUT_SIZE))
         try:
-            assert run.wait(12 if size == free_size else 60) == "completed"
+            assert run.wait(12 if is_last else 60) == "completed"
         except caravel.RunTimeoutError:
             return runs, run
         runs.append(run)

@@ -14,6 +14,7 @@ import errno
 import logging
 import os
 import secrets
+import shutil
 import time
 from collections.abc import Mapping
 from pathlib import Path
@@ -23,6 +24,7 @@ import msgspec
 
 from caravel.configuration.cluster_file import ObjectStorageConfig
 from caravel.configuration.private_files import write_private_file
+from caravel.protocol.blob_messages import DiskSpace
 from caravel.protocol.identifiers import BlobId
 from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.object_storage import ObjectStorage, _translate_errors, open_bucket
@@ -141,6 +143,11 @@ class OwnedObjectStorage(ObjectStorage):
         if not self._is_renewed:
             await self._check_ownership()
         return await super().list_partition(partition_index)
+
+    async def measure_disk(self) -> DiskSpace:
+        """Return the space for the replica's log and history."""
+        usage = await asyncio.to_thread(shutil.disk_usage, self._directory)
+        return DiskSpace(usage.free, usage.total)
 
     def record_new_references(self) -> None:
         """A clone from before now would take these blobs for orphans, so renew the token."""

@@ -26,7 +26,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from caravel.configuration.cluster_file import ObjectStorageConfig
-from caravel.protocol.blob_messages import Chunk, DiskSpace
+from caravel.protocol.blob_messages import Chunk
 from caravel.protocol.errors import BlobTransferError, ConfigurationError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import (
@@ -433,9 +433,6 @@ class ObjectStorage:
         self._uploads.add(writer.task)
         writer.task.add_done_callback(self._uploads.discard)
         return writer
-
-    async def measure_disk(self) -> DiskSpace:
-        raise BlobTransferError("this cluster stores its blobs in a bucket")
 
     async def sign_upload(self, blob_id: BlobId) -> str:
         await self.verify_access()

@@ -422,7 +422,8 @@ class RunHistory:
     async def list_held_slots(
         self, query: CountHeldSlots, excluded_ids: list[RunId]
     ) -> list[tuple[RunId, str, float]]:
-        await self.sync()
+        with contextlib.suppress(ClusterUnavailableError):  # It is an estimate.
+            await self.sync_before_read()
         return await self._query_usage(usage_tables.list_held_slots, query, excluded_ids)
 
     async def _query_usage(self, read: Callable[..., T], *arguments: Any) -> T:
@@ -492,6 +493,15 @@ class RunHistory:
         """Return once every earlier change is durable."""
         # A cancelled caller must not leave a written change set in the queue.
         await asyncio.shield(self._write_changes())
+
+    async def sync_before_read(self) -> None:
+        """Like `sync`, but raise ClusterUnavailableError instead of waiting for disk space."""
+        task = None
+        while self.write_problem is None:
+            task = task or asyncio.create_task(self.sync())
+            if (await asyncio.wait([task], timeout=WRITE_INTERVAL_S))[0]:
+                return task.result()
+        raise ClusterUnavailableError(self.write_problem)
 
     async def _write_changes(self) -> None:
         async with self._write_lock:

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import math
 import time
 from collections import deque
@@ -12,6 +13,7 @@ from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MAX_SUBMISSION_SIZE, MIB
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.raft.node import TIMER_RESOLUTION_S, RaftNode
+from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.commands import (
     AddRetry,
     AddRun,
@@ -31,6 +33,8 @@ from caravel.store.leader.command_checks import (
     check_operation,
     limit_failure_size,
 )
+
+logger = logging.getLogger(__name__)
 
 # A batch of this size does not wait for the round in flight, so that on a saturated shard the
 # leader applies one entry while the followers apply another.
@@ -59,11 +63,15 @@ POLL_DURATION_S = 0.0015
 # task, the leader instead reads at once for this long, since its successor must not wait.
 PROMPT_READ_DURATION_S = 0.01
 
+_UNHELD_TYPES = ClientCommand, OperationPart, CollectBlobs
+
 
 class CommandBatcher:
     def __init__(self, raft: RaftNode, count_ready_tasks: Callable[[RunId], int]) -> None:
         self.queued_commands: list[Command] = []
         self.proposed_batches: deque[Batch] = deque()  # In log order.
+        self.proposed_size = 0  # Of all entries so far.
+        self._held_commands: list[Command] | None = None
         self.pause_reads: Callable[[float], None] = lambda duration_s: None
         self._prompt_read_deadline = 0.0
         self._raft = raft
@@ -82,7 +90,22 @@ class CommandBatcher:
         self._round_interval_s = math.inf  # The minimum over the queued commands.
         self._timer: asyncio.Handle | None = None
 
+    def set_task_hold(self, is_held: bool) -> None:
+        """While `is_held`, the commands about tasks and workers wait, and keep their order."""
+        if is_held and self._held_commands is None:
+            logger.warning("runs wait for disk space; free it with `caravel delete`")
+            queue = self.queued_commands
+            self._held_commands = [item for item in queue if type(item) not in _UNHELD_TYPES]
+            queue[:] = [item for item in queue if type(item) in _UNHELD_TYPES]
+        elif not is_held and self._held_commands is not None:
+            commands, self._held_commands = self._held_commands, None
+            for command in commands:
+                self.add_command(command)
+
     def add_command(self, command: Command) -> None:
+        if self._held_commands is not None and type(command) not in _UNHELD_TYPES:
+            self._held_commands.append(command)
+            return
         if type(command) is CommitTask:
             command = check_commit(command)
         elif type(command) is FailAttempt:
@@ -193,6 +216,7 @@ class CommandBatcher:
             if not self._raft.propose(payload):
                 return
             proposed.append(batch)
+            self.proposed_size += len(payload)
             del queue[: len(batch.commands)]
             self._round_start_time = time.monotonic()
             self._backlog_interval_s = self._compute_backlog_interval_s(batch)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from caravel.protocol.leader_messages import AddressReport, LeaderMessage
+from caravel.protocol.limits import KIB
 from caravel.protocol.shard_map import ShardMap
 from caravel.raft.node import RaftNode
 from caravel.store.blobs.client import BlobClient
@@ -13,6 +14,7 @@ from caravel.store.leader.address_exchange import AddressExchange
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.client_gateway import ClientGateway
+from caravel.store.leader.disk_monitor import DiskMonitor
 from caravel.store.leader.disk_watchdog import DiskWatchdog
 from caravel.store.leader.output_imports import OutputCopier
 from caravel.store.leader.peer_leaders import PeerLeaders
@@ -24,6 +26,7 @@ from caravel.store.state import BatchEffects, ShardState
 # Bounds the rate of elections when the disks of all replicas are full.
 FULL_DISK_TRANSFER_INTERVAL_S = 5.0
 BACKLOG_REPORT_INTERVAL_S = 0.15
+DISK_CHECK_INTERVAL_SIZE = 256 * KIB  # Of log entries. Each tick checks too.
 
 
 class LeaderService:
@@ -54,10 +57,12 @@ class LeaderService:
         self.admission = AdmissionControl(directory, lambda: state.history.unwritten_size)
         self.admission.on_disk_full = self._transfer_leadership
         self.workers.describe_excess = self.admission.describe_excess
-        self._allowances = UploadAllowances(
-            state.table, shard_index, None if uses_bucket else get_shards, raft.credentials
+        allowances = UploadAllowances(state.table, uses_bucket)
+        self.workers.compute_upload_allowance = allowances.compute_allowance
+        self._disks = DiskMonitor(
+            directory, shard_index, get_shards, raft.credentials, allowances.record_disks
         )
-        self.workers.compute_upload_allowance = self._allowances.compute_allowance
+        self._history = state.history
         self._raft = raft
         self._disk_watchdog = DiskWatchdog(raft, state.history)
         self._next_transfer_time = time.monotonic() + FULL_DISK_TRANSFER_INTERVAL_S
@@ -73,9 +78,12 @@ class LeaderService:
             shard_index, state, raft, self.batcher, registry, self.admission, copier, self.peers
         )
         self.clients = ClientGateway(state, raft, self.batcher, self.workers, submissions)
+        self._check_disk_space()
         self._schedule_tick()
 
     def handle_effects(self, effects: BatchEffects) -> None:
+        if self.batcher.proposed_size >= self._checked_size + DISK_CHECK_INTERVAL_SIZE:
+            self._check_disk_space()
         self.batcher.propose_batches()
         self.workers.handle_effects(effects)
         for request_id, outcome in effects.outcomes:
@@ -89,7 +97,7 @@ class LeaderService:
 
     def close(self) -> None:
         self._timer.cancel()
-        self._allowances.close()
+        self._disks.close()
         self.batcher.close()
         self.clients.close()
         self.peers.close()
@@ -99,6 +107,16 @@ class LeaderService:
         if (now := time.monotonic()) >= self._next_transfer_time:
             self._next_transfer_time = now + FULL_DISK_TRANSFER_INTERVAL_S
             self._raft.transfer_leadership(None)
+
+    def _check_disk_space(self) -> None:
+        """Keep the last space for cancellations and deletions. A full log ends its replica."""
+        self._checked_size = self.batcher.proposed_size
+        unwritten_size = self._history.unwritten_size
+        is_majority_full = self._disks.is_majority_full(unwritten_size)
+        is_full = is_majority_full or self._disks.is_own_disk_full(unwritten_size)
+        self.batcher.set_task_hold(is_full)
+        if is_full and not is_majority_full:
+            self._transfer_leadership()
 
     def _handle_peer_message(self, message: LeaderMessage) -> None:
         if isinstance(message, AddressReport):
@@ -125,6 +143,7 @@ class LeaderService:
         self.workers.handle_tick()
         self._exchange_backlogs()
         self._addresses.send_due_report()
+        self._check_disk_space()
         if self._disk_watchdog.detect_hang():
             self._transfer_leadership()
         self.batcher.propose_batches()

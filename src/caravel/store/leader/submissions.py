@@ -161,7 +161,7 @@ class RunSubmissions:
         state, users = self._state, [principal.name]
         if principal.role != "user" and state.get_history_state(request.run_id) == "deleted":
             # The key belongs to the failed run's owner, whom only the usage still lists.
-            await state.history.sync()
+            await state.history.sync_before_read()
             rows, _ = await state.history.read_usage(ListUsage())
             users += [row.user for row in rows]
         for user in users:

@@ -59,7 +59,7 @@ class UsageQueries:
             for run_id, run in self._state.table.runs.items()
             if includes_present and user in (None, run.record.header.user)
         }
-        await self._state.history.sync()
+        await self._state.history.sync_before_read()
         rows, finished_ids = await self._state.history.read_usage(query, user, records)
         active_records = [record for key, record in records.items() if key not in finished_ids]
         async for record in _iterate_in_slices(active_records):
