@@ -1,22 +1,15 @@
-# N152: A fold over returned graphs spills
+# N152: a fold over returned graphs spilled
 
-## Found by
+**Found by.** A model tester, on 0.4.0.
 
-A model tester, on 0.4.0. This bug is open, and no fix has been tried.
+**Symptom.** Most tiles of such a fold went to spill files.
 
-## How it showed
+**Cause.** The memory budget took task indices for the depth-first order, but a returned task has a higher index than its readers. So the leader's
+estimate never released its output, and the run's required size was the sum of all outputs.
 
-Most tiles of such a fold went to spill files.
+**Fix.** The leader's estimate and frontier visit each returned graph directly after the task that returned it. A spec names its ancestor in the
+plan, by which the worker orders deferred tasks and stored outputs. Below one such ancestor, the order is still that of the indices.
 
-## Cause
+**Tests.** `fold_over_returned_graphs_spills.py` and `test_returned_task_is_ordered_by_its_root`.
 
-The leader releases an output at its last reader's index, which precedes that of a returned task. The run's required size is then
-the sum of all outputs.
-
-## Options
-
-Order returned tasks at their parent's position in the memory budget.
-
-## Test
-
-`tests/regressions/workers/fold_over_returned_graphs_spills.py`, an expected failure.
+**Cost.** The loads of returned graphs now wait for their readers, as other loads do. Leaders and workers keep one more entry per returned task.

@@ -1,21 +1,15 @@
-# N153: A fold of small outputs spills
+# N153: a fold of small outputs spilled
 
-## Found by
+**Found by.** A model tester, on 0.4.0.
 
-A model tester, on 0.4.0. This bug is open, and no fix has been tried.
+**Symptom.** A fold of 60 kB outputs wrote 5,000 spill files.
 
-## How it showed
+**Cause.** Outputs up to 64 KiB were neither budgeted nor announced as consumed, so they stayed until their run ended.
 
-A fold of 60 kB outputs wrote 5,000 spill files.
+**Fix.** Once such outputs fill a quarter of a worker's limit, it budgets further ones like large ones, also in batches. Its heartbeat then lists
+them, and the leader announces the consumption of that run's small outputs. Freeing them always would cost a message per task, and would
+remove the copies that spare a recomputation its ancestors.
 
-## Cause
+**Tests.** `fold_of_small_outputs_spills.py` and `test_small_outputs_count_only_beyond_their_share`.
 
-The shard announces the consumption only of outputs above 64 KiB, so smaller ones stay until their run ends.
-
-## Options
-
-Under memory pressure, let the worker ask in batches which small outputs are consumed.
-
-## Test
-
-`tests/regressions/stress/fold_of_small_outputs_spills.py`, an expected failure.
+**Cost.** Below that quarter, one addition per output. Above it, one notice per output, and loads wait for their readers.

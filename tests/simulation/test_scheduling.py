@@ -95,6 +95,27 @@ def test_priority_orders_the_runs_of_one_user(start_system):
     assert measure_duration_s(system, get_urgent_record) < 11
 
 
+def test_stream_of_higher_priority_does_not_starve_a_run(start_system):
+    system = start_system()
+    shape = [[]] * SLOT_COUNT
+    stream = [submit_run(system, shape, 0.5, "user", priority=100) for _ in range(4)]
+    get_record = submit_run(system, shape, 0.5, "user", priority=-100)
+    for _ in range(90):
+        measure_duration_s(system, stream.pop(0))
+        stream.append(submit_run(system, shape, 0.5, "user", priority=100))
+    assert get_record().status == "completed"
+    assert measure_duration_s(system, get_record) > 30
+
+
+def test_long_backlog_keeps_its_priorities(start_system):
+    system = start_system()
+    shape = [[]] * 4 * SLOT_COUNT
+    urgent_getters = [submit_run(system, shape, 2.0, "user", priority=1) for _ in range(8)]
+    get_record = submit_run(system, [[]] * SLOT_COUNT, 0.1, "user")
+    durations_s = [measure_duration_s(system, getter) for getter in urgent_getters]
+    assert measure_duration_s(system, get_record) > max(durations_s) - 10 > 50
+
+
 def build_folds(fold_count, load_count, steps_per_load):
     """Return folds of `total = add(total, step(...load()))`."""
     shape = []

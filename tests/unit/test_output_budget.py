@@ -19,3 +19,20 @@ def test_loads_in_descending_order_exceed_the_budget_by_one_output():
     assert indices == [99, 97, 95, 93, 91, 89]
     run.frontier_index = 3
     assert budget.admit_task(build_load(run, 3))
+
+
+def test_returned_task_is_ordered_by_its_root():
+    budget, run = OutputBudget(slot_count=2, memory_limit=128 * MIB), LocalRun("run", 0, 0)
+    run.root_indices = {index: index - 90 for index in range(100, 110)} | {110: 0}
+    indices = [index for index in range(100, 110) if budget.admit_task(build_load(run, index))]
+    assert indices == [100, 101, 102, 103, 104]
+    assert budget.admit_task(build_load(run, 110))
+
+
+def test_small_outputs_count_only_beyond_their_share():
+    budget, run = OutputBudget(slot_count=2, memory_limit=4 * MIB), LocalRun("run", 0, 0)
+    for index in range(40):
+        budget.set_output_size(run, index, MIB // 32)
+    assert list(run.output_sizes) == list(range(33, 40))
+    budget.remove_run(run)
+    assert not budget.stored_size and not budget.counts_small_outputs

@@ -61,7 +61,7 @@ def test_report_of_a_silent_shard_expires(monkeypatch):
     backlog = add_runs(local, "ada", 1, 10.0)
     add_runs(remote, "ada", 30, 10.0)
     local.apply_report(remote.build_report(1))
-    assert local.build_report(0).backlogs == [("ada", "default", 1, 10.0, 0.0)]
+    assert local.build_report(0).backlogs == [("ada", "default", 1, 10.0, 0.0, 0.0)]
     local.remove_expired_entries()
     assert backlog.compute_fair_work_s(10.0, 0.0, slot_count=4) == 10
 

@@ -11,9 +11,9 @@ class BacklogReport(Message):
     """The unfinished runs of each user on the sender's shard. The reply is `Acknowledgement`."""
 
     shard_index: int
-    # (user, pool, run_count, work_s, usage_s). `usage_s` is the slot time, per slot of the pool, of
-    # the runs that finished since the last report.
-    backlogs: list[tuple[str, str, int, float, float]]
+    # (user, pool, run_count, work_s, usage_s, finished_time_s). The last is the slot time, per slot
+    # of the pool, of the runs that finished since the last report. `usage_s` caps each run's part.
+    backlogs: list[tuple[str, str, int, float, float, float]]
 
 
 class AddressReport(Message):

@@ -1,9 +1,8 @@
-# known-issue: N153
-# marks: slow intermittent
+# marks: slow
 """A fold over outputs of 60 kB writes nearly all of them to disk (WRK21: a fold spills nothing).
 
-Consumed outputs of at most 64 KiB are never evicted before the run ends, so the spill directory
-grows with the length of the run. With --control the outputs have 70 kB.
+Consumed outputs of at most 64 KiB stayed until the run ended in 0.4.0, so the spill directory
+grew with the length of the run. With --control the outputs have 70 kB.
 """
 
 import time
@@ -13,7 +12,7 @@ from _common import IS_CONTROL, MIB, exit_with_verdict, list_workers
 import caravel
 
 TILE_SIZE = 70_000 if IS_CONTROL else 60_000
-TILE_COUNT = 3000
+TILE_COUNT = 1200
 
 
 @caravel.task

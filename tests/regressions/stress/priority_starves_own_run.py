@@ -1,5 +1,4 @@
-# known-issue: N154
-# marks: slow intermittent
+# marks: slow
 """A user's run makes no progress while that user keeps submitting runs of a higher priority (WRK25).
 
 With --control all runs have priority 0, and the same stream only delays the run.

@@ -1,10 +1,9 @@
-# known-issue: N152
-# marks: slow intermittent
+# marks: slow
 """WRK21, DYN1: a fold such as `total = add.bind(total, load.bind(i))` must spill nothing.
 
 Here `load` chooses a reader and returns its node. The tasks of returned graphs have higher indices
-than their readers, so the leader's estimate of a sequential execution's memory never releases their
-outputs. Backpressure then admits all of them, and nearly every output is spilled.
+than their readers, so the leader's estimate of a sequential execution's memory never released their
+outputs in 0.4.0. Backpressure then admitted all of them, and nearly every output was spilled.
 
 With --control, `load` calls the reader directly.
 """

@@ -5,7 +5,14 @@ from caravel.protocol.worker_messages import HandOver, OutputsConsumed, Ownershi
 from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.sessions import WorkerSession
 from caravel.store.runs.recovery import list_needed_outputs, list_released_outputs
+from caravel.store.runs.run import ActiveRun
 from caravel.store.state import ShardState
+
+
+def _has_small_output(run: ActiveRun, task_indices: list[int]) -> bool:
+    outputs = run.record.outputs
+    held_outputs = [outputs[index] for index in task_indices if 0 <= index < len(outputs)]
+    return any(item.size <= run.max_unannounced_size for item in filter(None, held_outputs))
 
 
 def list_output_corrections(
@@ -15,9 +22,11 @@ def list_output_corrections(
     worker_id, heartbeat, runs = session.registration.worker_id, session.heartbeat, state.table.runs
     messages: list[OutputsConsumed | HandOver] = []
     for run_id, indices in heartbeat.held_outputs.items():
-        if (run := runs.get(run_id)) and (
-            indices := list_released_outputs(run, worker_id, indices)
-        ):
+        if (run := runs.get(run_id)) is None:
+            continue
+        if run.max_unannounced_size and _has_small_output(run, indices):
+            run.max_unannounced_size = 0  # The worker has begun to budget small outputs.
+        if indices := list_released_outputs(run, worker_id, indices):
             messages.append(OutputsConsumed(run_id, indices))
     if heartbeat.is_complete and not heartbeat.is_draining:
         for run_id, run in runs.items():

@@ -34,6 +34,8 @@ class ActiveRun:
         self.inline_sizes = InlineSizes(record)
         self.unneeded_restore_indices: list[int] = []  # Empty between commands.
         self.remaining_task_count = len(record.outputs) - sum(record.template_commit_counts)
+        # The consumption of a larger output is announced. The leader lowers it, outside the log.
+        self.max_unannounced_size = limits.MAX_HEAP_OBJECT_SIZE
         self.limiter: ConcurrencyLimiter | None = None
         self.prepare_limiter(self.templates)
 
@@ -291,7 +293,7 @@ class ActiveRun:
 
     def announce_consumed_output(self, task_index: int) -> None:
         output = self.record.outputs[task_index]
-        if output and output.holder and output.size > limits.MAX_HEAP_OBJECT_SIZE:
+        if output and output.holder and output.size > self.max_unannounced_size:
             self.context.outbox.append((output.holder, OutputsConsumed(self.run_id, [task_index])))
 
     def append_log(self, task_index: int, text: str) -> None:

@@ -86,7 +86,9 @@ class Dispatcher:
 
     def _queue_deferred_tasks(self) -> None:
         state = self._state
-        for tasks in list(state.deferred_tasks.values()):
+        for run, tasks in list(state.deferred_tasks.items()):
+            if (task := run.tasks.get(run.frontier_index)) and task.state is DEFERRED:
+                state.set_task_state(task, QUEUED)
             for _ in range(state.slot_count):
                 if not tasks or not state.outputs.admit_task(tasks[0]):
                     break
@@ -106,10 +108,7 @@ class Dispatcher:
             if task.state is QUEUED:
                 if rank >= free_count and not self.inputs.can_prefetch(task, rank < fetch_count):
                     continue
-                deferred_tasks = state.deferred_tasks.get(task.run)
-                if not state.outputs.admit_task(
-                    task, deferred_tasks[0] if deferred_tasks else None
-                ):
+                if not state.admit_task_in_order(task):
                     state.set_task_state(task, DEFERRED)
                     return True
                 self.inputs.fetch_inputs(task)

@@ -1,8 +1,9 @@
 """Keeps tasks that load data from running further ahead of their consumers than memory allows."""
 
+import itertools
 from collections.abc import Iterable
 
-from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MAX_INLINE_OUTPUT_SIZE
 from caravel.worker.scheduling.policy import SPILL_BYTES_PER_S
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 
@@ -10,6 +11,9 @@ from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 BUDGET_SHARE = 0.4
 # Of the budget. A run may use this much whatever the other runs hold.
 MIN_RUN_SHARE = 0.125
+# Of the memory limit. Small outputs up to this total stay until their run ends.
+UNBUDGETED_SHARE = 0.25
+MAX_SAMPLED_OUTPUT_COUNT = 256
 MAX_SPILLED_OUTPUTS_PER_SLOT = 4
 # A slot stays busy with one output in progress and one that waits for its consumer.
 PIPELINED_OUTPUTS_PER_SLOT = 2
@@ -20,26 +24,49 @@ def _is_deferrable(task: LocalTask) -> bool:
     return not task.is_pinned and task.spec.expected_digest is None and task.missing_indices is None
 
 
+def _measure_earlier_outputs(task: LocalTask) -> int:
+    """The outputs of tasks that are later in depth-first order may wait for `task`."""
+    run, task_index = task.run, task.spec.task_index
+    sizes = run.output_sizes
+    if task.estimate.output_size <= MAX_HEAP_OBJECT_SIZE:  # A budget holds very many of these.
+        sizes = dict(itertools.islice(sizes.items(), MAX_SAMPLED_OUTPUT_COUNT))
+    if run.root_indices:
+        position = run.get_position(task_index)
+        earlier_sizes = [
+            size for index, size in sizes.items() if run.get_position(index) < position
+        ]
+    else:
+        earlier_sizes = [size for index, size in sizes.items() if index < task_index]
+    return sum(earlier_sizes) * len(run.output_sizes) // max(len(sizes), 1)
+
+
 class OutputBudget:
     """Counts the outputs that a task has yet to read, and those that admitted tasks will add.
 
-    Heap objects stay until their run ends, so waiting would not free them and they are not counted.
+    Small outputs count only beyond `UNBUDGETED_SHARE`. A heartbeat then lists them, and from then
+    on the shard announces their consumption.
     """
 
     def __init__(self, slot_count: int, memory_limit: int) -> None:
         self.stored_size = 0
         self.budget_size = BUDGET_SHARE * memory_limit
+        self.counts_small_outputs = False
         self._slot_count = slot_count
+        self._unbudgeted_size = 0
+        self._max_unbudgeted_size = UNBUDGETED_SHARE * memory_limit
+        self._max_uncounted_size = MAX_HEAP_OBJECT_SIZE  # Of one output.
 
     def admit_task(self, task: LocalTask, first_deferred_task: LocalTask | None = None) -> bool:
         """Reserve memory for the output of `task`, or return False if the task should wait."""
         run, task_index = task.run, task.spec.task_index
         size = int(task.estimate.output_size)
-        if size <= MAX_HEAP_OBJECT_SIZE or task_index in run.output_sizes:
+        if size <= self._max_uncounted_size or task_index in run.output_sizes:
             return True
         growth_size = size - sum([output.size_per_reader for output in task.spec.inputs])
-        if growth_size > 0 and task_index > run.frontier_index and _is_deferrable(task):
-            if first_deferred_task and first_deferred_task.spec.task_index < task_index:
+        if growth_size > 0 and task_index != run.frontier_index and _is_deferrable(task):
+            if first_deferred_task and (
+                run.get_position(first_deferred_task.spec.task_index) < run.get_position(task_index)
+            ):
                 return False
             if not self._has_capacity(task, growth_size):
                 return False
@@ -48,9 +75,11 @@ class OutputBudget:
 
     def set_output_size(self, run: LocalRun, task_index: int, size: int) -> None:
         change = -run.output_sizes.pop(task_index, 0)
-        if size > MAX_HEAP_OBJECT_SIZE:
+        if size > self._max_uncounted_size:
             run.output_sizes[task_index] = size
             change += size
+        elif size > MAX_INLINE_OUTPUT_SIZE:
+            self._add_unbudgeted_size(run, size)
         run.stored_size += change
         self.stored_size += change
 
@@ -58,8 +87,20 @@ class OutputBudget:
         for task_index in task_indices:
             self.set_output_size(run, task_index, 0)
 
+    def remove_run(self, run: LocalRun) -> None:
+        self.release_outputs(run, list(run.output_sizes))
+        self._add_unbudgeted_size(run, -run.unbudgeted_size)
+
+    def _add_unbudgeted_size(self, run: LocalRun, size: int) -> None:
+        run.unbudgeted_size += size
+        self._unbudgeted_size += size
+        self.counts_small_outputs = self._unbudgeted_size > self._max_unbudgeted_size
+        self._max_uncounted_size = (
+            MAX_INLINE_OUTPUT_SIZE if self.counts_small_outputs else MAX_HEAP_OBJECT_SIZE
+        )
+
     def _has_capacity(self, task: LocalTask, growth_size: int) -> bool:
-        run, estimate, task_index = task.run, task.estimate, task.spec.task_index
+        run, estimate = task.run, task.estimate
         allowed_size = max(
             self.budget_size - (self.stored_size - run.stored_size),
             MIN_RUN_SHARE * self.budget_size,
@@ -76,8 +117,7 @@ class OutputBudget:
         )
         if run.stored_size + growth_size <= allowed_size:
             return True
-        # Tasks are indexed depth first, so the outputs of later tasks may wait for this one.
-        earlier_size = sum([size for index, size in run.output_sizes.items() if index < task_index])
+        earlier_size = _measure_earlier_outputs(task)
         if not earlier_size:
             # By one output only: moved tasks can arrive in descending order.
             return run.stored_size <= allowed_size

@@ -59,6 +59,8 @@ class ShortTaskBatcher:
             for task in state.queue.iterate_tasks():
                 if not self._is_short(task):
                     return
+                if state.outputs.counts_small_outputs and not state.admit_task_in_order(task):
+                    return
                 tasks.append(task)
                 yield task.spec
 

@@ -2,7 +2,6 @@
 
 import itertools
 from collections import Counter, OrderedDict, defaultdict, deque
-from operator import attrgetter
 
 from caravel.protocol.identifiers import RunId, WorkerId, get_shard_index
 from caravel.protocol.placement import RunSummary
@@ -29,7 +28,9 @@ INITIAL_COMMIT_LATENCY_S = 0.005
 LATENCY_SMOOTHING = 0.2
 MAX_LATENCY_GROWTH = 4  # Per sample, so that an election or an import is not the usual latency.
 
-_get_task_index = attrgetter("spec.task_index")
+
+def _get_position(task: LocalTask) -> tuple[int, int]:
+    return task.run.get_position(task.spec.task_index)
 
 
 def _add_latency_sample(latency_s: float, sample_s: float) -> float:
@@ -56,7 +57,7 @@ class WorkerState:
         self.finished_tasks: list[LocalTask] = []
         self.commit_latencies_s = defaultdict[int, float](lambda: INITIAL_COMMIT_LATENCY_S)
         self.start_delay_s = 0.0  # The usual slot time of a task outside its function.
-        self.deferred_tasks: dict[LocalRun, deque[LocalTask]] = {}  # In index order.
+        self.deferred_tasks: dict[LocalRun, deque[LocalTask]] = {}  # By position.
         self.expiry_times: dict[LocalTask, float] = {}  # Of the states FETCHING and RESERVING.
         self.link_idle_at = 0.0  # When the requested inputs should have arrived.
         self.is_draining = False
@@ -79,7 +80,11 @@ class WorkerState:
     def update_run(self, summary: RunSummary) -> LocalRun:
         run = self.track_run(summary.run_id)
         keys = summary.urgency_key, summary.own_urgency_key
-        if keys != (run.urgency_key, run.own_urgency_key) or run.user != summary.user:
+        if (
+            keys != (run.urgency_key, run.own_urgency_key)
+            or run.user != summary.user
+            or run.priority != summary.priority
+        ):
             self.queue.detach_run(run)
             run.user, run.priority = summary.user, summary.priority
             run.urgency_key, run.own_urgency_key = keys
@@ -100,7 +105,7 @@ class WorkerState:
     def remove_run(self, run: LocalRun) -> None:
         for task in list(run.tasks.values()):
             self.set_task_state(task, ABSENT)
-        self.outputs.release_outputs(run, list(run.output_sizes))
+        self.outputs.remove_run(run)
         run.blocked_tasks.clear()
         self.finished_tasks = [task for task in self.finished_tasks if task.run is not run]
         del self.runs[run.run_id], self.runs_by_shard[run.shard_index][run.run_id]
@@ -112,12 +117,19 @@ class WorkerState:
     def record_start_delay(self, sample_s: float) -> None:
         self.start_delay_s = _add_latency_sample(self.start_delay_s, max(sample_s, 0.0))
 
+    def admit_task_in_order(self, task: LocalTask) -> bool:
+        """Like `OutputBudget.admit_task`, but `task` passes no earlier task that is deferred."""
+        deferred_tasks = self.deferred_tasks.get(task.run)
+        return self.outputs.admit_task(task, deferred_tasks[0] if deferred_tasks else None)
+
     def can_run(self, spec: TaskSpec) -> bool:
         template = spec.template
         return template.cpu_count <= self.slot_count and template.memory_size <= self.memory_limit
 
     def add_task(self, run: LocalRun, spec: TaskSpec, is_pinned: bool = False) -> None:
         template, reported = spec.template, spec.estimate
+        if spec.root_index is not None:
+            run.root_indices[spec.task_index] = spec.root_index
         estimate = run.estimates.setdefault(reported.template_index, reported)
         if reported.sample_count > estimate.sample_count:
             estimate.duration_s, estimate.output_size = reported.duration_s, reported.output_size
@@ -165,7 +177,7 @@ class WorkerState:
         if previous_state is FETCHING or previous_state is RESERVING:
             del self.expiry_times[task]
         elif previous_state is DEFERRED:
-            remove_sorted(self.deferred_tasks[run], task, _get_task_index)
+            remove_sorted(self.deferred_tasks[run], task, _get_position)
             if not self.deferred_tasks[run]:
                 del self.deferred_tasks[run]
         if previous_state is REPORTING or state is REPORTING:
@@ -178,7 +190,7 @@ class WorkerState:
         elif state is FETCHING or state is RESERVING:
             self.expiry_times[task] = expiry_time
         elif state is DEFERRED:
-            insert_sorted(self.deferred_tasks.setdefault(run, deque()), task, _get_task_index)
+            insert_sorted(self.deferred_tasks.setdefault(run, deque()), task, _get_position)
 
     def _trim_finished_tasks(self, run: LocalRun) -> None:
         """A task of `run` takes a slot that is not reserved against it, or else the oldest."""

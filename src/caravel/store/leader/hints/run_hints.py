@@ -2,9 +2,9 @@
 
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
-from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_PRIORITY
 from caravel.protocol.placement import RunSummary, TaskEstimate
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import MemoryNeed
@@ -18,6 +18,10 @@ LOOKAHEAD_TASKS_PER_SLOT = 4
 SUMMARY_LIFETIME_S = 0.05
 # The memory that a run requires is computed again after this time per task.
 MEMORY_NEED_LIFETIME_PER_TASK_S = 1e-4
+# A run gets `MAX_PRIORITY` once its user's other runs have used the pool for this long, and for
+# this multiple of its ideal duration and of the backlog that it met in that time.
+MIN_STARVATION_S = 30.0
+STARVATION_FACTOR = 10
 
 
 class RunHints:
@@ -48,8 +52,15 @@ class RunHints:
         self._path_template_counts: Counter[int] = Counter()
         self._finished_path_s = self.finished_work_s = 0.0
         self._max_cluster_time_s = 0.0  # The time that its user's runs would take alone.
+        self._initial_backlog_s = 0.0
+        self._initial_finished_time_s = backlog.finished_time_s
+        self._created_at = time.monotonic()
         self._summary_expiry_time = self._memory_need_expiry_time = 0.0
-        self._required_size = self._frontier_index = 0
+        self._required_size = 0
+        self.root_indices: dict[int, int] = {}  # See `TaskSpec.root_index`. By returned task.
+        self._returned_indices: dict[int, list[int]] = {}  # By the task that returned them.
+        self._later_indices = self._iterate_sequential_order()
+        self._frontier_index = 0
         self.add_new_tasks()
 
     def add_new_tasks(self) -> None:
@@ -66,6 +77,10 @@ class RunHints:
         self.join_indices += [-1] * (task_count - start)
         self.is_chained += bytes(task_count - start)
         self._index_tasks(range(start, task_count))
+        for index in range(max(start, record.plan.task_count), task_count):
+            if (parent_index := run.graph.get_parent_index(index)) is not None:
+                self._returned_indices.setdefault(parent_index, []).append(index)
+                self.root_indices[index] = self.root_indices.get(parent_index, parent_index)
         template_indices = set(map(run.get_template_index, range(start, task_count)))
         for index, commit in enumerate(record.commits[start:], start):
             if commit and (output := record.outputs[index]):
@@ -145,6 +160,8 @@ class RunHints:
         )
         cluster_time_s = (self.finished_work_s + self.backlog.compute_total_work_s()) / slot_count
         self._max_cluster_time_s = max(self._max_cluster_time_s, cluster_time_s)
+        if time.monotonic() - self._created_at < MIN_STARVATION_S:
+            self._initial_backlog_s = self._max_cluster_time_s
         task_count = max(self.run.remaining_task_count, 1)
         ready_share = max(len(record.assignments), 1) / task_count
         age_s = time.time() - record.submitted_at
@@ -163,11 +180,17 @@ class RunHints:
         return RunSummary(
             record.header.run_id,
             record.header.user,
-            record.header.priority,
+            MAX_PRIORITY if self._is_starved(bound_s) else record.header.priority,
             urgency_key,
             task_count / slot_count,
             compute_urgency_key(self.work_s, duration_s, bound_s, ready_share),
         )
+
+    def _is_starved(self, bound_s: float) -> bool:
+        """A backlog that is submitted at once keeps its priorities, however long it takes."""
+        delay_s = self.backlog.finished_time_s - self._initial_finished_time_s
+        max_delay_s = STARVATION_FACTOR * max(bound_s, self._initial_backlog_s)
+        return delay_s > max(max_delay_s, MIN_STARVATION_S)
 
     def _estimate_path_s(self) -> float:
         """Return the duration of the longest path of uncommitted tasks."""
@@ -189,24 +212,38 @@ class RunHints:
     def _find_frontier_index(self) -> int:
         """Return the first ready task that has never committed, in amortized constant time."""
         record = self.run.record
-        while self._frontier_index < len(record.outputs) and record.outputs[self._frontier_index]:
-            self._frontier_index += 1
+        while self._frontier_index >= 0 and record.outputs[self._frontier_index]:
+            self._frontier_index = next(self._later_indices, -1)
         if self._frontier_index in record.assignments:
             return self._frontier_index
-        # That task has failed, or waits for a restore or for a returned graph.
+        # That task has failed, or waits for a restore.
         return min(record.assignments, default=0)
+
+    def _iterate_sequential_order(self) -> Iterator[int]:
+        """Yield the tasks of the plan, each followed by those of the graph that it returned."""
+        iterators: list[Iterator[int]] = [iter(range(self.run.record.plan.task_count))]
+        while iterators:
+            if (index := next(iterators[-1], None)) is None:
+                iterators.pop()
+                continue
+            yield index
+            if index in self._returned_indices:
+                iterators.append(iter(self._returned_indices[index]))
 
     def _compute_sequential_peak_size(self) -> int:
         run, outputs = self.run, self.run.record.outputs
-        released_sizes: dict[int, float] = {}  # By the index of the last reader.
+        task_indices = list(self._iterate_sequential_order())
+        positions = {index: position for position, index in enumerate(task_indices)}
+        released_sizes: dict[int, float] = {}  # By the position of the last reader.
         stored_size = peak_size = 0.0
-        for index, output in enumerate(outputs):
-            estimate = self.estimates[run.get_template_index(index)]
+        for position, index in enumerate(task_indices):
+            output, estimate = outputs[index], self.estimates[run.get_template_index(index)]
             size = output.size if output else estimate.output_size
-            if size > MAX_HEAP_OBJECT_SIZE and (successors := run.get_successors(index)):
+            if size > MAX_INLINE_OUTPUT_SIZE and (successors := run.get_successors(index)):
                 stored_size += size
-                released_sizes[successors[-1]] = released_sizes.get(successors[-1], 0) + size
+                last_position = max(map(positions.__getitem__, successors))
+                released_sizes[last_position] = released_sizes.get(last_position, 0) + size
             if output is None and stored_size > peak_size:
                 peak_size = stored_size
-            stored_size -= released_sizes.pop(index, 0)
+            stored_size -= released_sizes.pop(position, 0)
         return int(peak_size)

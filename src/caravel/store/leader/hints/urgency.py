@@ -42,6 +42,8 @@ class UserBacklog:
     remote: dict[int, tuple[int, float]] = field(default_factory=dict)  # Both, by other shard.
     usage_expiry_time: float = 0.0  # When the finished runs of all shards no longer count.
     unreported_usage_s: float = 0.0  # Of the runs that finished here since the last report.
+    finished_time_s: float = 0.0  # Slot time per slot, of the finished runs of all shards.
+    unreported_time_s: float = 0.0  # This shard's part of it since the last report.
 
     def add_usage(self, usage_s: float) -> None:
         """Count finished runs whose work takes the whole pool `usage_s`, as in a leaky bucket."""
@@ -88,6 +90,8 @@ class UserBacklogs:
         backlog = self._backlogs[user, pool]
         backlog.run_count -= 1
         backlog.work_s -= work_s
+        backlog.finished_time_s += usage_s
+        backlog.unreported_time_s += usage_s
         usage_s = min(usage_s, UNCOUNTED_BACKLOG_S)  # So one large run delays no later small run.
         backlog.add_usage(usage_s)
         backlog.unreported_usage_s += usage_s
@@ -97,15 +101,17 @@ class UserBacklogs:
         rows = []
         for key, backlog in self._backlogs.items():
             if backlog.run_count or backlog.unreported_usage_s:
-                rows.append((*key, backlog.run_count, backlog.work_s, backlog.unreported_usage_s))
-                backlog.unreported_usage_s = 0.0
+                finished_times_s = backlog.unreported_usage_s, backlog.unreported_time_s
+                rows.append((*key, backlog.run_count, backlog.work_s, *finished_times_s))
+                backlog.unreported_usage_s = backlog.unreported_time_s = 0.0
         return BacklogReport(shard_index, rows)
 
     def apply_report(self, report: BacklogReport) -> None:
         self._remove_report(report.shard_index)
-        for user, pool, run_count, work_s, usage_s in report.backlogs:
+        for user, pool, run_count, work_s, usage_s, finished_time_s in report.backlogs:
             backlog = self._backlogs[user, pool]
             backlog.remote[report.shard_index] = run_count, work_s
+            backlog.finished_time_s += finished_time_s
             if usage_s:
                 backlog.add_usage(usage_s)
         keys = [row[:2] for row in report.backlogs]
