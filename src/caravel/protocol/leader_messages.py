@@ -27,6 +27,8 @@ class AddressReport(Message):
 class Acknowledgement(Message):
     """Shows the sender that it still reaches the shard's leader."""
 
+    shard_count: int | None = None  # Of that leader's shard map, in the reply to `AddressReport`.
+
 
 LeaderMessage = BacklogReport | AddressReport
 LeaderReply = Acknowledgement | Redirect

@@ -5,12 +5,14 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from caravel.protocol.client_messages import SetShardAddresses
-from caravel.protocol.leader_messages import AddressReport
+from caravel.protocol.leader_messages import Acknowledgement, AddressReport
 from caravel.protocol.shard_map import ShardMap
 
 REPORT_INTERVAL_S = 1.0
 # An entry stays for this long after a leader has confirmed it.
 CONFIRMATION_LIFETIME_S = 3 * REPORT_INTERVAL_S
+# `caravel shard add` reaches shard 0 just after the new shard.
+MAX_OMISSION_COUNT = 2
 
 
 class AddressExchange:
@@ -32,6 +34,7 @@ class AddressExchange:
         self._log_entry = log_entry
         self._next_report_time = start_time = time.monotonic()
         self._confirmation_times: dict[int, float] = defaultdict(lambda: start_time)
+        self._omission_count = 0  # Consecutive replies of shard 0 whose map lacked this shard.
 
     def send_due_report(self) -> None:
         if (now := time.monotonic()) < self._next_report_time:
@@ -58,3 +61,17 @@ class AddressExchange:
         version = max(report.version[0], known_version[0]), report.version[1]
         if version > known_version:
             self._log_entry(SetShardAddresses(index, report.addresses, version))
+
+    def handle_acknowledgement(self, shard_index: int, reply: Acknowledgement) -> None:
+        if shard_index == 0 and reply.shard_count is not None:
+            is_omitted = reply.shard_count <= self._shard_index
+            self._omission_count = self._omission_count + 1 if is_omitted else 0
+
+    def describe_omission(self) -> str | None:
+        """Return None unless workers cannot learn of this shard, so that its runs would wait."""
+        if self._omission_count <= MAX_OMISSION_COUNT:
+            return None
+        return (
+            f"shard=0 does not list shard={self._shard_index}, as after the restore of an older "
+            f"backup; run `caravel shard add --shard {self._shard_index}` with its cluster file"
+        )

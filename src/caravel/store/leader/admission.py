@@ -58,6 +58,7 @@ class AdmissionControl:
     ) -> None:
         self.refusal_count = 0
         self.on_disk_full: Callable[[], None] = lambda: None
+        self.describe_omission: Callable[[], str | None] = lambda: None
         self._directory = directory
         self._get_unwritten_size = get_unwritten_size
         self._capacity = capacity
@@ -67,6 +68,8 @@ class AdmissionControl:
 
     def admit_run(self, run_id: RunId, user: str, plan: Plan) -> None:
         """Reserve capacity for a new run, or raise ClusterOverloadedError."""
+        if reason := self.describe_omission():
+            raise self._record_refusal(reason, RETRY_AFTER_S)
         self._check_disk()
         usage = _measure_plan(plan)
         user_usage = self._usage_by_user.get(user, Counter())

@@ -1,12 +1,14 @@
 """This leader's connections to the leaders of the other shards."""
 
 import contextlib
+import functools
 from collections.abc import Callable
 
 from caravel.protocol.client_messages import RequestBody
 from caravel.protocol.leader_messages import (
     LEADER_CHANNEL,
     Acknowledgement,
+    AddressReport,
     LeaderMessage,
     LeaderReply,
 )
@@ -24,6 +26,7 @@ class PeerLeaders:
         self, shard_index: int, credentials: Credentials, get_shards: Callable[[], list[list[str]]]
     ) -> None:
         self.on_message: Callable[[LeaderMessage], None]
+        self.on_acknowledgement: Callable[[int, Acknowledgement], None]
         self._shard_index = shard_index
         self._credentials = credentials
         self._get_shards = get_shards
@@ -31,7 +34,8 @@ class PeerLeaders:
 
     def accept_connection(self, connection: Connection) -> None:
         def handle_message(message: LeaderMessage) -> None:
-            connection.send(Acknowledgement())
+            shard_count = len(self._get_shards()) if type(message) is AddressReport else None
+            connection.send(Acknowledgement(shard_count))
             self.on_message(message)
 
         connection.on_message = handle_message
@@ -64,8 +68,9 @@ class PeerLeaders:
 
     def _start_link(self, shard_index: int, addresses: list[str]) -> LeaderLink:
         channel = get_shard_channel(LEADER_CHANNEL, shard_index)
+        on_reply = functools.partial(self.on_acknowledgement, shard_index)
         link = LeaderLink(
-            addresses, self._credentials, channel, LeaderReply, lambda: None, lambda _: None
+            addresses, self._credentials, channel, LeaderReply, lambda: None, on_reply
         )
         link.start()
         return link

@@ -51,11 +51,13 @@ class LeaderService:
         self._addresses = AddressExchange(
             shard_index, build_shard_map, self.peers.broadcast_message, self.batcher.add_operation
         )
+        self.peers.on_acknowledgement = self._addresses.handle_acknowledgement
         self._shard_index = shard_index
         self._next_report_time = 0.0
         self._has_reported_runs = False
         self.admission = AdmissionControl(directory, lambda: state.history.unwritten_size)
         self.admission.on_disk_full = self._transfer_leadership
+        self.admission.describe_omission = self._addresses.describe_omission
         self.workers.describe_excess = self.admission.describe_excess
         allowances = UploadAllowances(state.table, uses_bucket)
         self.workers.compute_upload_allowance = allowances.compute_allowance
