@@ -26,8 +26,7 @@ from caravel.serialization.task_state.buffers import (
 from caravel.serialization.task_state.state_reducers import collect_attributes
 
 _CONTAINER_TYPES = frozenset({list, dict, set, collections.deque})
-# An iterator reuses a few objects, from its start. Others may all refer to one large table.
-_MAX_REUSED_OBJECT_COUNT = 16
+_MAX_GROWTH_COUNT = 1000
 
 
 class _Snapshot(NamedTuple):
@@ -52,7 +51,11 @@ class _Repetition(NamedTuple):
 class ItemHistory:
     def __init__(self) -> None:
         self._yield_counts = collections.Counter[Hashable]()
-        self._object_count = 0
+        # Only a record or frame that is the only one yielded counts as refilled. Others accumulate.
+        self._has_several_objects = False
+        self._last_object: _ObjectSnapshot | None = None
+        self._frame_parts: list[object] = []  # Those of its source, at that yield.
+        self._growths: dict[int, tuple[int, int]] = {}  # By `id`: a length, and how often it grew.
         # These are by the `id` of a source, or of a snapshot for `_items`.
         self._buffers: dict[int, _Snapshot] = {}  # The latest.
         self._digests: dict[int, tuple[ArrayMonitor, bytes]] = {}  # Of those, if they are large.
@@ -72,17 +75,38 @@ class ItemHistory:
         cls: Any = type(item)
         if not (is_frame := _is_frame_class(cls)) and not is_record_class(cls):
             return self._record_item(item)
+        last = self._last_object
+        self._has_several_objects |= last is not None and last.source is not item
+        if self._has_several_objects:
+            return item
         self._yield_counts[id(item)] += 1
-        self._object_count += 1
-        may_be_reused = (
-            self._object_count <= _MAX_REUSED_OBJECT_COUNT or self._yield_counts[id(item)] > 1
+        if not is_frame:
+            attributes = collect_attributes(item).items()
+            state = {name: self._record_attribute(value) for name, value in attributes}
+            self._last_object = _ObjectSnapshot(item, state)
+        elif last is None or not self._is_same_frame(last.state, item):
+            self._last_object = _ObjectSnapshot(item, _copy_frame(item))
+            self._frame_parts = _list_frame_parts(item)
+        return self._last_object
+
+    def _record_attribute(self, value: Any) -> Any:
+        """A container that keeps growing accumulates, and its copies would take quadratic time."""
+        if type(value) in _CONTAINER_TYPES:
+            length, growth_count = self._growths.get(id(value), (0, 0))
+            growth_count = growth_count + (len(value) > length) if len(value) >= length else 0
+            self._growths[id(value)] = len(value), growth_count
+            if growth_count > _MAX_GROWTH_COUNT:
+                return value
+        return self.find_unchanged_record(value) or self._record_item(value)
+
+    def _is_same_frame(self, state: Any, frame: Any) -> bool:
+        """While a shallow copy exists, a write replaces one of the frame's parts."""
+        if _get_labels(state) != _get_labels(frame):
+            return False
+        is_same = _has_copy_on_write() and has_same_items(
+            self._frame_parts, _list_frame_parts(frame)
         )
-        if is_frame:
-            return _ObjectSnapshot(item, _copy_frame(item)) if may_be_reused else item
-        attributes = dict(collect_attributes(item))
-        for name, value in attributes.items() if may_be_reused else ():
-            attributes[name] = self.find_unchanged_record(value) or self._record_item(value)
-        return _ObjectSnapshot(item, attributes)
+        return is_same or bool(state.equals(frame))
 
     def _record_item(self, item: Any) -> Any:
         if (cls := type(item)) is tuple:
@@ -127,7 +151,9 @@ class ItemHistory:
     def build_item(self, record: Any) -> Any:
         """The caller keeps all records alive."""
         if type(record) is _ObjectSnapshot:
-            return self._build_object(*record)
+            if id(record) not in self._items:
+                self._items[id(record)] = self._build_object(*record)
+            return self._items[id(record)]
         if type(record) is not _Snapshot:
             return record
         if self._yield_counts[record.memory_key] < 2:
@@ -154,7 +180,7 @@ class ItemHistory:
         return dict(zip(state, items, strict=True)) if is_dict else type(source)(items)
 
     def _build_object(self, source: Any, state: Any) -> Any:
-        if self._yield_counts[id(source)] == 1:
+        if self._has_several_objects or self._yield_counts[id(source)] == 1:
             return source
         if type(state) is not dict:
             is_current = state.equals(source) and _get_labels(state) == _get_labels(source)
@@ -177,9 +203,18 @@ def _is_frame_class(cls: type) -> bool:
     return any(x.__name__ == "NDFrame" and get_package_name(x) == "pandas" for x in cls.__mro__)
 
 
-def _copy_frame(frame: Any) -> Any:
+def _has_copy_on_write() -> bool:
     """From pandas 3 on, a shallow copy keeps its values when the original is written."""
-    return frame.copy(deep=int(sys.modules["pandas"].__version__.partition(".")[0]) < 3)
+    return int(sys.modules["pandas"].__version__.partition(".")[0]) >= 3
+
+
+def _copy_frame(frame: Any) -> Any:
+    return frame.copy(deep=not _has_copy_on_write())
+
+
+def _list_frame_parts(frame: Any) -> list[object]:
+    blocks = frame._mgr.blocks
+    return [*frame.axes, *blocks, *(block.values for block in blocks)]
 
 
 def _get_labels(frame: Any) -> str:

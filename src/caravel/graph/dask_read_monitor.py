@@ -90,3 +90,9 @@ def _wrap_zarr_reads() -> None:
         cls = importlib.import_module("zarr.storage").StorePath
         for name in vars(cls).keys() & {"get", "get_sync"}:
             setattr(cls, name, wrap_method(vars(cls)[name]))
+
+
+def load_chunk(chunk: Any) -> Any:
+    """Convert `chunk` as `dask.array.store` does. Stored pickles call this by name."""
+    is_array = chunk is None or importlib.import_module("dask.utils").is_arraylike(chunk)
+    return chunk if is_array else importlib.import_module("numpy").asanyarray(chunk)

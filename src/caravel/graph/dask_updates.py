@@ -14,7 +14,8 @@ import types
 from collections.abc import Hashable, Iterator
 from typing import Any
 
-from dask._task_spec import GraphNode, Task
+from dask._task_spec import GraphNode, Task, TaskRef
+from dask.utils import key_split
 
 from caravel.graph.dask_editing import GraphEditor, select_ancestors
 from caravel.graph.dask_locations import (
@@ -27,7 +28,7 @@ from caravel.graph.dask_locations import (
     locate_store,
 )
 from caravel.graph.dask_operands import OperandClassifier, OperandKind, find_file_write
-from caravel.graph.dask_read_monitor import WrittenLocations
+from caravel.graph.dask_read_monitor import WrittenLocations, load_chunk
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import get_package_name
 from caravel.serialization.context.user_code import is_user_file
@@ -199,11 +200,12 @@ def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -
 
     Each write must already have its own key.
     """
-    written, write_keys, target_keys = _WrittenData(), set(), set()
+    written, write_keys, target_keys, store_keys = _WrittenData(), set(), set(), set()
     for key, entry in editor.entries.items():
         if not isinstance(entry, Task) or entry.has_subgraph():
             continue
         if classifier.get_kind(entry.func) is OperandKind.STORE:
+            store_keys.add(key)
             written.add_target(target := editor.resolve_argument(entry.args[1]))
             if isinstance(target, GraphNode):
                 target_keys.add(editor.find_argument_key(entry.args[1]))
@@ -247,10 +249,12 @@ def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -
         return UpdatedReads(read_keys)
     arrays, files = frozenset(written.arrays), frozenset(written.files)
     locations = WrittenLocations(arrays, written.has_unknown_array, files)
-    return UpdatedReads(read_keys, _separate_user_code(editor, write_keys), locations)
+    return UpdatedReads(read_keys, _separate_user_code(editor, write_keys, store_keys), locations)
 
 
-def _separate_user_code(editor: GraphEditor, write_keys: set[Any]) -> set[Hashable]:
+def _separate_user_code(
+    editor: GraphEditor, write_keys: set[Any], store_keys: set[Any]
+) -> set[Hashable]:
     """Return the ancestors of writes that call the user's code, or take a value from it."""
     operands: dict[int, tuple[bool, object]] = {}
 
@@ -262,9 +266,18 @@ def _separate_user_code(editor: GraphEditor, write_keys: set[Any]) -> set[Hashab
         return operands[id(operand)][0]
 
     keys: set[Hashable] = set()
+    entry: Any
     for key, entry in select_ancestors(editor.entries, write_keys).items():
         input_keys = keys.intersection(map(editor.resolve_key, entry.dependencies))
         if key in write_keys:
+            if key in store_keys and (source := editor.find_argument_key(entry.args[0])) in keys:
+                # A lazy chunk may not be picklable, and its reads belong in the monitored task.
+                chunk_key = editor.create_key(key_split(source))
+                editor.entries[chunk_key] = Task(chunk_key, load_chunk, entry.args[0])
+                arguments = TaskRef(chunk_key), *entry.args[1:]
+                editor.entries[key] = Task(entry.key, entry.func, *arguments, **entry.kwargs)
+                keys.add(chunk_key)
+                input_keys.discard(source)
             editor.keep_keys(input_keys)
         elif isinstance(entry, Task) and (
             input_keys or any(map(has_user_code, editor.iterate_operands(entry)))

@@ -17,6 +17,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from caravel.graph.dask_directories import select_first
+from caravel.graph.dask_read_monitor import load_chunk
 from caravel.graph.dask_runtime import Step, run_steps
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
@@ -189,7 +190,8 @@ class _BaseHasher:
 
     def _hash_call(self, function: Any, /, *args: Any, **kwargs: Any) -> "_Digest":
         target = getattr(function, "value", function)
-        is_alias = target is return_value or target is select_first  # A barrier has random names.
+        # The adapter adds these. A barrier has random names.
+        is_alias = any(target is item for item in (return_value, select_first, load_chunk))
         return _Digest(self.hash_value(args[0] if is_alias else (function, args, kwargs)))
 
 

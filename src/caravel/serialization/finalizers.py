@@ -1,7 +1,7 @@
 """Keeps a finalizer from deleting files that another copy of its object still uses.
 
 Suppressing `__del__` would lose the data that it writes out. So it runs, and an audit hook refuses
-only its deletions. Stored pickles call `create_copy` by name.
+only its deletions, unless it also writes. Stored pickles call `create_copy` by name.
 """
 
 import collections
@@ -10,9 +10,11 @@ import copyreg
 import errno
 import functools
 import gc
+import inspect
 import itertools
 import math
 import os
+import re
 import sys
 import types
 import weakref
@@ -29,6 +31,8 @@ _T = TypeVar("_T")
 
 _MAX_TEMPORARY_PATH_COUNT = 10_000
 _DELETION_EVENTS = frozenset({"os.remove", "os.rmdir"})
+_DELETION_NAME = re.compile(r"rmtree|rmdir|remove|removedirs|unlink|_cleanup|_rmtree")
+_WRITE_NAME = re.compile(r"open|write\w*|dump|save\w*|to_\w+|rename|move|copy\w*")
 _EVENTS = _DELETION_EVENTS | {"tempfile.mkstemp", "tempfile.mkdtemp"}
 
 
@@ -79,7 +83,14 @@ class _DeletionGuard:
             if (code := frame.f_code).co_name == "__del__" and code.co_argcount:
                 owner = frame.f_locals.get(code.co_varnames[0])
                 entry = self._objects.get(id(owner))
-                if entry and not self._is_temporary(path, directory_descriptor, entry[0]):
+                directory = f"/proc/self/fd/{directory_descriptor}" * (directory_descriptor >= 0)
+                full_path = os.path.join(directory, os.fsdecode(path))
+                if (
+                    entry
+                    and os.path.lexists(full_path)
+                    and not self._is_temporary(full_path, entry[0])
+                    and not _calls_name(type(owner).__del__, type(owner), _WRITE_NAME)  # type: ignore[union-attr]
+                ):
                     raise PermissionError(
                         errno.EPERM,
                         f"{type(owner).__name__}.__del__ deletes no file, since another copy of "
@@ -88,9 +99,8 @@ class _DeletionGuard:
                     )
                 return
 
-    def _is_temporary(self, path: Any, directory_descriptor: int, sequence_number: float) -> bool:
-        directory = f"/proc/self/fd/{directory_descriptor}" if directory_descriptor >= 0 else ""
-        directory, name = os.path.split(os.path.join(directory, os.fsdecode(path)))
+    def _is_temporary(self, path: str, sequence_number: float) -> bool:
+        directory, name = os.path.split(path)
         path = os.path.join(os.path.realpath(directory), name)
         while self._temporary_paths.get(path, -1) <= sequence_number:
             if path == (path := os.path.dirname(path)):
@@ -128,14 +138,42 @@ def guard_finalizers(value: Any, reduction: Any, protocol: int) -> Any:
 
 
 def _detach_finalizers(value: object) -> None:
-    """Detach each `weakref.finalize` that takes a path, such as a `TemporaryDirectory`'s."""
+    """Detach each `weakref.finalize` that deletes a path, such as a `TemporaryDirectory`'s."""
     for reference in weakref.getweakrefs(value):
         finalizer = reference.__callback__ if type(reference) is weakref.ref else None
         if type(finalizer) is weakref.finalize and (call := finalizer.peek()):
             operands = getattr(call[1], "__self__", None), *call[2], *call[3].values()
             paths = [item for item in operands if isinstance(item, str | os.PathLike)]
-            if any(map(os.path.exists, paths)):
+            if any(map(os.path.exists, paths)) and _only_deletes(call[1]):
                 finalizer.detach()
+
+
+def _only_deletes(function: Any) -> bool:
+    while type(function) is functools.partial:
+        function = function.func
+    if _DELETION_NAME.fullmatch(getattr(function, "__name__", "")):
+        return True
+    cls = type(getattr(function, "__self__", None))
+    return _calls_name(function, cls, _DELETION_NAME) and not _calls_name(
+        function, cls, _WRITE_NAME
+    )
+
+
+def _calls_name(function: Any, cls: type, pattern: re.Pattern[str]) -> bool:
+    """Search `function`, and the user's functions and methods of `cls` that it names."""
+    functions = [getattr(function, "__func__", function)]
+    for item in functions:
+        names = item.__code__.co_names if type(item) is types.FunctionType else ()
+        if any(map(pattern.fullmatch, names)):
+            return True
+        for name in names:
+            callee = inspect.getattr_static(cls, name, item.__globals__.get(name))
+            is_own = type(callee) is types.FunctionType and is_user_file(
+                callee.__code__.co_filename
+            )
+            if is_own and callee not in functions:
+                functions.append(callee)
+    return False
 
 
 def guard_copy(value: _T) -> _T:
