@@ -13,7 +13,8 @@ down, a crash, and the runs that an earlier release deleted.
 
 **Attempts and limits.** An earlier review feared for crash recovery, but recovery never uses a superseded record once the new base record
 is synced. A truncation was rejected, since a full disk might not return the blocks. A replica waits while it is unverified, because a corrupt log
-may have the last copy of a record, and while its disk has no room for a snapshot. Backups, `history.corrupt`, the file system's own journal and a
+may have the last copy of a record, and while its disk has no room for a snapshot. All replicas wait [while a member is down](bug-N420-deletion-forces-snapshot-transfer.md).
+Backups, `history.corrupt`, the file system's own journal and a
 device's remapped blocks are not erased. A run of an earlier release keeps its variables until it is deleted, as any run does (K59).
 
 **Tests.** `password_stays_on_store_disks.py`, `deleted_password_of_earlier_release.py`, and two tests in `tests/unit/test_raft_storage.py`.

@@ -18,6 +18,7 @@ from caravel.protocol.limits import (
 )
 from caravel.raft.background import BackgroundTasks
 from caravel.raft.core import RaftCore
+from caravel.raft.election import TICK_INTERVAL_S
 from caravel.raft.log import get_entry_size
 from caravel.raft.messages import SnapshotMetadata, SnapshotRequest
 from caravel.raft.peers import PeerNetwork
@@ -41,6 +42,7 @@ from caravel.transport.connection import CONNECT_ERRORS, Connection
 logger = logging.getLogger(__name__)
 
 RETRY_INTERVAL_S = 1.0
+REPLICATION_TIMEOUT_S = 1.0
 MAX_HANDOVER_COUNT = 5  # After these, the other replicas are down or corrupt as well.
 
 
@@ -101,13 +103,18 @@ class SnapshotManager:
         self._applied_bytes += byte_count
         # Scaling with the state bounds the snapshot cost per log byte.
         interval = max(RAFT_SNAPSHOT_INTERVAL_BYTES, self._snapshot_size)
-        if self._applied_bytes >= min(interval, MAX_RAFT_LOG_BYTES):
-            self.start_snapshot()
+        if self._applied_bytes >= min(interval, MAX_RAFT_LOG_BYTES) and not self._is_saving:
+            self._is_saving = True
+            self._tasks.start(self._save_snapshot(is_optional=False))
 
-    def start_snapshot(self) -> None:
+    async def save_optional_snapshot(self) -> None:
+        """Take a snapshot unless one is in progress. Discard it if a member lacks an entry of it.
+
+        After a restart of this replica, that member would need the whole state, and room for it.
+        """
         if not self._is_saving:
             self._is_saving = True
-            self._tasks.start(self._save_snapshot())
+            await self._save_snapshot(is_optional=True)
 
     def load_installed_snapshot(self) -> None:
         self._state_machine.load_snapshot(self._store.get_path(self._core.log.snapshot.index))
@@ -137,7 +144,7 @@ class SnapshotManager:
         finally:
             await asyncio.to_thread(shutil.rmtree, staging, ignore_errors=True)
 
-    async def _save_snapshot(self) -> None:
+    async def _save_snapshot(self, is_optional: bool) -> None:
         log = self._core.log
         is_saved = False
         with _log_failure("save a snapshot"):
@@ -146,6 +153,8 @@ class SnapshotManager:
                 if snapshot.index > log.snapshot.index:
                     await self._state_machine.save_snapshot(staging)
                     self._snapshot_size = get_directory_size(staging)
+                    if is_optional:
+                        await self._wait_until_replicated(snapshot.index)
                     # The log's next base record repeats the entries since the capture.
                     copied_size = self._applied_bytes - covered_bytes
                     require_free_space(staging, copied_size + MIN_FREE_LOG_DISK_SIZE)
@@ -157,6 +166,11 @@ class SnapshotManager:
         if not is_saved:
             await asyncio.sleep(RETRY_INTERVAL_S)
         self._is_saving = False
+
+    async def _wait_until_replicated(self, index: int) -> None:
+        async with asyncio.timeout(REPLICATION_TIMEOUT_S):
+            while self._core.log.replicated_index < index:
+                await asyncio.sleep(TICK_INTERVAL_S)
 
     def _compute_retained_bytes(self, snapshot_index: int) -> int:
         """Keep the entries that a snapshot's recipient needs next, for as long as it advances."""

@@ -425,6 +425,7 @@ class RaftCore:
             request.previous_index, request.previous_term, request.previous_leader_nonce
         ):
             log.merge_entries(request.previous_index + 1, request.entries)
+            log.replicated_index = max(log.replicated_index, request.replicated_index)
             last_index = request.previous_index + len(request.entries)
             self._accept_request(request, last_index, request.commit_index)
             # Heartbeats are answered during a sync, so a slow disk does not depose the leader.

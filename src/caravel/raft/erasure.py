@@ -44,14 +44,24 @@ class LogEraser:
             self._is_requested.clear()
             index, start_time = self._requested_index, time.monotonic()
             while self._snapshots.durable_index < index:
+                await self._wait_for_members(index)
                 if self._core.log.snapshot.index < index:
-                    self._snapshots.start_snapshot()
+                    start_time = time.monotonic()
+                    await self._snapshots.save_optional_snapshot()
                 await asyncio.sleep(_POLL_INTERVAL_S)
             self._writer.start_erasure()
             if index:
                 interval_s = (time.monotonic() - start_time) / MAX_SNAPSHOT_TIME_FRACTION
                 interval_s = max(interval_s, MIN_ERASURE_INTERVAL_S)
                 await asyncio.sleep(min(interval_s, MAX_ERASURE_INTERVAL_S))
+
+    async def _wait_for_members(self, index: int) -> None:
+        """While a member is down or lags, each snapshot would be discarded."""
+        log = self._core.log
+        applied_index = log.applied_index
+        # An ordinary snapshot can cover the requested entries meanwhile.
+        while log.replicated_index < applied_index and log.snapshot.index < index:
+            await asyncio.sleep(_POLL_INTERVAL_S)
 
     def _can_erase(self) -> bool:
         """A corrupt log may have the last copy of a record. An overwrite can need disk space."""

@@ -34,6 +34,7 @@ class RaftLog:
             self.append(entry)
         self.commit_index = recovered.commit_index
         self.durable_index = self.last_index
+        self.replicated_index = 0  # A committed entry that every member has synced.
         self._submitted_index = self.last_index
         self._submitted_snapshot = self.snapshot
 

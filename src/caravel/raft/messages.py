@@ -119,6 +119,7 @@ class AppendRequest(Envelope, frozen=True):
     entries: list[Entry]
     commit_index: int
     previous_leader_nonce: int = NO_NONCE
+    replicated_index: int = 0  # See `RaftLog`.
 
 
 class KeepAliveRequest(AppendRequest, frozen=True):

@@ -140,7 +140,10 @@ class Replication:
         }
 
     def record_tick(self) -> None:
-        self._tick_commit_indexes.append(self._log.commit_index)
+        log = self._log
+        self._tick_commit_indexes.append(log.commit_index)
+        match_indices = (progress.match_index for progress in self.followers.values())
+        log.replicated_index = min(log.commit_index, log.durable_index, *match_indices)
 
     def is_pipeline_full(self) -> bool:
         return self._log.last_index - self._log.commit_index >= MAX_UNCOMMITTED_ENTRY_COUNT
@@ -325,4 +328,5 @@ class Replication:
             entries,
             log.commit_index,
             log.get_leader_nonce(previous_index),
+            log.replicated_index,
         )
