@@ -6,6 +6,7 @@ import time
 import pytest
 
 import caravel
+from caravel.client import run_analysis
 from caravel.client.formatting import convert_to_builtins
 from tests.integration.client_tasks import add, wait_for_file
 from tests.support import run_caravel, wait_until
@@ -103,3 +104,13 @@ def test_wait_does_not_name_a_user_whose_run_was_between_two_executions(tmp_path
         if is_deleted:
             idle_run.delete()
         assert run.explain_time().user_slot_counts.get("carol", 0) < 0.1
+
+
+def test_report_omits_the_slot_counts_if_no_shard_sends_them_in_time(client, monkeypatch):
+    run = client.submit(caravel.task(abs).bind(-1))
+    run.wait(120)
+    monkeypatch.setattr(run_analysis, "SHARD_TIMEOUT_S", 0)
+    analysis = run.analyze_tasks()
+    assert [task.name for task in analysis.tasks] == ["abs"]
+    assert analysis.missing_shard_count
+    assert "did not answer" in analysis.report.findings[-1]

@@ -8,6 +8,7 @@ from caravel.client.critical_path import CriticalPath, find_critical_path, merge
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.client.time_report import TimeReport, build_time_report, select_wait_times
 from caravel.protocol.client_messages import ListWorkers, RunInfo, RunningTask, TaskInfo, WorkerInfo
+from caravel.protocol.errors import ClusterUnavailableError
 from caravel.protocol.identifiers import WorkerId, get_shard_index
 from caravel.protocol.usage_messages import CountHeldSlots
 
@@ -32,7 +33,7 @@ async def analyze_run(
     request = CountHeldSlots(info.pool, select_wait_times(path), info.id)
     workers: list[WorkerInfo]
     shard_counts, workers = await asyncio.gather(
-        router.call_current_shards(request, dict[str, float], SHARD_TIMEOUT_S, allow_partial=True),
+        _count_held_slots(router, request),
         router.call(get_shard_index(info.id), ListWorkers(), list[WorkerInfo], REQUEST_TIMEOUT_S),
     )
     slot_counts = sum(map(collections.Counter, shard_counts), collections.Counter[str]())
@@ -42,3 +43,13 @@ async def analyze_run(
     if (missing_count := len(router.shards) - len(shard_counts)) > 0:
         report.findings.append(f"The slot counts omit {missing_count} shards that did not answer.")
     return RunAnalysis(info, tasks, path, report, names, missing_count)
+
+
+async def _count_held_slots(router: ShardRouter, request: CountHeldSlots) -> list[dict[str, float]]:
+    """Return the replies that arrive within `SHARD_TIMEOUT_S`. Under load there may be none."""
+    try:
+        return await router.call_current_shards(
+            request, dict[str, float], SHARD_TIMEOUT_S, allow_partial=True
+        )
+    except ClusterUnavailableError:
+        return []
