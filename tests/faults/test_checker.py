@@ -70,8 +70,14 @@ def test_join_may_wait_only_for_a_lost_input_of_a_failed_run(start_scenario):
     scenario.client.cancel_run(*run)
     scenario.assert_promises()
     record = scenario.client.read_tasks(*run)
-    for status, changes in ("completed", {}), ("failed", {"large_output_indices": []}):
-        history = RunHistory([record | changes, {"type": "wait", "status": status}], [])
+    producer_ids = {worker_id for _, worker_id in record["large_output_producers"]}
+    for status, changes, released_ids in [
+        ("completed", {}, producer_ids),
+        ("failed", {"large_output_producers": []}, producer_ids),
+        ("failed", {}, set()),
+    ]:
+        records = [record | changes, {"type": "wait", "status": status}]
+        history = RunHistory(records, [], released_ids)
         assert any("index=2 has ready_index=None" in text for _, text in check_log_order(history))
 
 

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import json
+import re
 import tempfile
 import zlib
 from pathlib import Path
@@ -18,6 +19,7 @@ from tests.faults.harness.time_bound import TimeBound
 _PARTITION_SIZE = 32 << 20
 _MAX_EXAMPLE_COUNT = 8  # Per promise.
 _TRACEBACK_MARKERS = ("Traceback (most recent call last)", "Fatal Python error", '"exception":')
+_RELEASE_PATTERN = re.compile(r'"releasing worker_id=([^"]+)"')
 
 
 @dataclasses.dataclass
@@ -41,12 +43,12 @@ def check_history(directories, expects_single_execution=False, time_margin_s=Non
     report, time_bound = Report(), TimeBound(time_margin_s)
     checks = CHECKS + ((check_single_execution,) if expects_single_execution else ())
     checks += () if time_margin_s is None else (time_bound.check_run,)
-    deletions = []
+    deletions, released_worker_ids = [], _check_node_logs(directories, report)
     for key, records in _group_records(_find_files(directories, "*.records"), report):
         if key == CLUSTER_KEY:
             deletions = _check_cluster_records(records, report, time_bound)
             continue
-        run = RunHistory(records, deletions)
+        run = RunHistory(records, deletions, released_worker_ids)
         if run.graph is None:
             report.counts["runs without a client record"] += 1
             continue
@@ -56,12 +58,19 @@ def check_history(directories, expects_single_execution=False, time_margin_s=Non
             report.add_violation(promise, f"key={key} run_ids={sorted(run.run_ids)}: {text}")
     if not report.counts["runs"] or not report.counts["executions"]:
         report.add_violation("harness", f"no run or no execution is recorded in {directories}")
+    return report
+
+
+def _check_node_logs(directories, report):
+    """Report tracebacks, and return the IDs of the workers that a leader has released."""
+    released_worker_ids = set()
     for path in _find_files(directories, "logs/*.log*"):
         report.counts["node logs"] += 1
         text = path.read_text(errors="replace")
+        released_worker_ids.update(_RELEASE_PATTERN.findall(text))
         if offsets := [text.find(marker) for marker in _TRACEBACK_MARKERS if marker in text]:
             report.add_violation("traceback", f"{path}: {text[max(0, min(offsets) - 200) :]}")
-    return report
+    return released_worker_ids
 
 
 def _find_files(directories, pattern):

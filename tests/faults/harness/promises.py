@@ -10,9 +10,10 @@ _FINAL_RANK = 2
 
 
 class RunHistory:
-    def __init__(self, records, deletions):
+    def __init__(self, records, deletions, released_worker_ids):
         self.records = records
         self.deletions = deletions
+        self.released_worker_ids = released_worker_ids
         self.submits = [record for record in records if record["type"] == "submit"]
         self.graph = self.submits[0]["graph"] if self.submits else None
         self.run_ids = {record["run_id"] for record in self.list_answers("submit")}
@@ -156,7 +157,8 @@ def check_log_order(run):
 
 def _may_await_replacement(run, input_indices):
     """A run can fail while a join waits for a lost input of which no reader has been ready."""
-    unread_indices = set(run.list_answers("tasks")[0]["large_output_indices"])
+    producers = run.list_answers("tasks")[0]["large_output_producers"]
+    unread_indices = {index for index, worker in producers if worker in run.released_worker_ids}
     for inputs, _, ready_index, _ in run.tasks:
         if ready_index is not None:
             unread_indices.difference_update(inputs)

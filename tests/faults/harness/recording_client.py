@@ -82,8 +82,10 @@ class RecordingClient:
                     [task.inputs, shorten_digest(task.digest), task.ready_index, task.commit_index]
                     for task in tasks
                 ],
-                "large_output_indices": [
-                    task.index for task in tasks if (task.size or 0) > MAX_INLINE_OUTPUT_SIZE
+                "large_output_producers": [
+                    [task.index, task.worker]
+                    for task in tasks
+                    if (task.size or 0) > MAX_INLINE_OUTPUT_SIZE
                 ],
                 "loss_count": sum(task.loss_count for task in tasks),
                 "restore_count": sum(task.restore_count for task in tasks),

@@ -383,6 +383,7 @@ class WorkerGateway:
 
     def _release_worker(self, worker_id: WorkerId) -> None:
         if worker_id in self._state.table.worker_ids:
+            logger.info("releasing worker_id=%s", worker_id)
             self._releasing_ids.add(worker_id)
             self._batcher.add_command(ReleaseWorker(worker_id, worker_id in self._exited_ids))
             self._exited_ids.discard(worker_id)
