@@ -21,7 +21,7 @@ from tests.support import wait_until
 
 TIMEOUT_S = 120
 MEMORY_LIMIT = 256 * limits.MIB
-START_COUNT = limits.MAX_CLIENT_SPAWNER_START_COUNT + 5
+START_COUNT = 17  # A client of one worker gets its spawner after 12 starts.
 
 
 @pytest.fixture(scope="module")

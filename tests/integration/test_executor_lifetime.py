@@ -200,11 +200,8 @@ def test_idle_executors_are_bounded(cluster):
         with cluster.connect() as client:
             pids.append(run_function(client, os.getpid))
     assert len(set(pids)) == 12
-    max_count = MEMORY_LIMIT * limits.IDLE_EXECUTOR_MEMORY_FRACTION / limits.MIN_EXECUTOR_SIZE
-    wait_until(
-        lambda: sum(map(is_running, pids)) <= max_count,
-        limits.EXECUTOR_IDLE_TIMEOUT_S / 2,
-    )
+    max_count = 10  # An eighth of `MEMORY_LIMIT`, at 4 MiB each.
+    wait_until(lambda: sum(map(is_running, pids)) <= max_count, limits.EXECUTOR_IDLE_TIMEOUT_S / 2)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])

@@ -150,7 +150,10 @@ async def test_wide_join_keeps_the_pool_bounded(tmp_path):
         await reader.fetch_and_verify(references)
         for index, holder in enumerate(holders):
             await reader.fetch_and_verify([await holder.add_output(1000 + index, KIB)])
+        # The pool is trimmed when a request is sent, and that request's connection is not idle.
         assert reader.plane.get_metrics()["worker_data_connections"] <= 5
+        reader.plane.pool.send_messages(holder.worker_id, [])
+        assert reader.plane.get_metrics()["worker_data_connections"] == 4
 
 
 @run_in_event_loop

@@ -93,3 +93,20 @@ def test_urgent_input_waits_only_for_the_bytes_that_a_grown_budget_has_granted(h
     for _ in range(2 * len(references) * MIB // STEP_SIZE):
         link.advance_step()
     on_large_done.assert_called_once_with([], None)
+
+
+@pytest.mark.parametrize("holder_count", [1, 6])
+def test_urgent_input_overtakes_a_large_run_with_the_default_window_count(holder_count):
+    """The case of `test_data_transfers.py`, which must fix the window count on a real clock."""
+    link, on_urgent_done = SharedLink(), Mock()
+    urgent, *references = [
+        build_reference(index, MIB, index % holder_count) for index in range(121)
+    ]
+    link.fetcher.fetch_inputs(RUN_ID, references, 7.0, Mock())
+    while not link.counters.fetches:
+        link.advance_step()
+    link.fetcher.fetch_inputs(RUN_ID, [urgent], -7.0, on_urgent_done)
+    while not on_urgent_done.called and link.counters.fetches < 10:
+        link.advance_step()
+    on_urgent_done.assert_called_once_with([], None)
+    assert link.counters.fetches < 10

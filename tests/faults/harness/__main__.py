@@ -64,10 +64,10 @@ def parse_arguments():
     peak = commands.add_parser("peak", help="faults and check beside benchmarks.mix")
     peak.set_defaults(run_command=run_peak_command, task_directory=None)
     peak.add_argument("--directory", type=Path, required=True, help="new, for records and logs")
-    peak.add_argument("--workers", type=int, default=128)
+    peak.add_argument("--workers", type=int, default=1000)
     peak.add_argument("--slots", type=int, default=8)
     peak.add_argument("--shards", type=int, default=2)
-    peak.add_argument("--task-rate", type=float, default=1920, help="tasks/s of the mix")
+    peak.add_argument("--task-rate", type=float, default=15_000, help="tasks/s of the mix")
     peak.add_argument("--stalls", action="store_true", help="stalls instead of replica faults")
 
     # `check` has no default, because the faults that others inject are not recorded.
