@@ -42,7 +42,7 @@ _SKIPPED_PACKAGE_NAMES = frozenset({"logging", "numpy", "pandas"})
 _LIBRARY_NAMES = frozenset(
     {"builtins", "caravel", "cytoolz", "dask", "fsspec", "numpy", "pandas", "pyarrow", "scipy"}
     | {"rasterio", "rioxarray", "toolz", "xarray", "zarr", *sys.stdlib_module_names}
-)
+) - {"glob", "posixpath"}  # These compute paths.
 
 
 def iterate_parts(operand: object) -> Iterator[Any]:

@@ -27,7 +27,6 @@ from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
 from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.classes import describe_class_layout, get_package_name
-from caravel.serialization.geometry_objects import GEOMETRY_REDUCERS
 from caravel.serialization.identity.captured_literals import (
     hash_captured_literals,
     is_library_lock,
@@ -38,12 +37,10 @@ from caravel.serialization.open_datasets import FileIdentity, VerifyingOpener
 from caravel.serialization.pickler import is_class_pickled_by_value
 from caravel.serialization.reducers import (
     CACHED_FUNCTION_TYPE,
-    OUTPUT_REDUCERS_BY_TYPE_NAME,
     get_global_name,
     reduce_cell,
 )
-from caravel.serialization.release_0_4 import library_objects
-from caravel.serialization.storage_objects import STORAGE_REDUCERS
+from caravel.serialization.release_0_4 import pickler as release_0_4
 from caravel.serialization.task_state.class_state import get_plain_function, select_attributes
 from caravel.serialization.task_state.live_state import client_instances
 from caravel.serialization.task_state.resources import describe_resource
@@ -148,7 +145,7 @@ class _BaseHasher:
             copy = self._load_argument(value.snapshot)
             return self.hash_value(copy[value.key] if type(value.key) is int else copy)
         if isinstance(value, Node) and value.task.function is run_steps:
-            return self._hash_steps(*value.arguments)
+            return self._hash_steps(*value.arguments[:2])
         if type(value).__name__ == "VerifiedStorePath":  # A load wraps the path of a Zarr node.
             constructor, arguments = value.__reduce__()
             return self.hash_value(constructor(*arguments))
@@ -360,18 +357,27 @@ def _describe_class(cls: type) -> object:
     if get_module_kind(cls.__module__) not in USER_KINDS and not is_class_pickled_by_value(cls):
         return None
     members = cls.__members__.items() if issubclass(cls, enum.Enum) else ()
-    attributes = {} if get_global_name(cls) or members else select_attributes(cls)
+    attributes = {} if get_global_name(cls) else select_attributes(cls)
+    if members:  # An enum's other attributes repeat its members.
+        attributes = {name: item for name, item in attributes.items() if _is_own_method(item)}
     return (
         describe_class_layout(cls),
         [(name, member.value) for name, member in members],
-        () if get_global_name(cls) else cls.__bases__,
+        () if get_global_name(cls) else (type(cls), cls.__bases__),
         {name: item for name, item in attributes.items() if _is_compared_attribute(name, item)},
     )
+
+
+def _is_own_method(value: Any) -> bool:
+    function = get_plain_function(value.fget if type(value) is property else value)
+    return function is not None and get_module_kind(function.__module__) in USER_KINDS
 
 
 def _is_compared_attribute(name: str, value: object) -> bool:
     if type(value) is property or get_plain_function(value):
         return True
+    if type(value) in _SCALAR_TYPES:
+        return name not in ("__doc__", "__firstlineno__")
     is_own_type = get_module_kind(type(value).__module__) in USER_KINDS
     return not name.startswith("__") and (is_own_type or not hasattr(type(value), "__set__"))
 
@@ -410,11 +416,7 @@ def _list_components(value: Any) -> object:
 
 def _reduce_object(value: Any) -> object:
     cls = type(value)
-    reducers = library_objects.STORAGE_REDUCERS
-    if cls.__name__ not in STORAGE_REDUCERS:
-        reducers = OUTPUT_REDUCERS_BY_TYPE_NAME
-    reducer = None if cls.__name__ in GEOMETRY_REDUCERS else reducers.get(cls.__name__)
-    reducer = reducer or copyreg.dispatch_table.get(cls)
+    reducer = release_0_4.REDUCERS_BY_TYPE_NAME.get(cls.__name__) or copyreg.dispatch_table.get(cls)
     reduction = NotImplemented if reducer is None else reducer(value)
     if reduction is NotImplemented:
         reduction = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)

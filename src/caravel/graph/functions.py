@@ -106,17 +106,20 @@ class FunctionTable:
 
     def _add_item_keys(self) -> None:
         """A generator is shared if it is in several of the items that tasks take."""
-        keys_by_input = collections.defaultdict[int, list[object]](list)
+        keys_by_input = collections.defaultdict[int, list[Any]](list)
         captures = set()
         for node, binding in zip(self._graph.nodes, self.bindings, strict=True):
             if node.task.function is operator.getitem and len(node.arguments) == 2:
                 keys_by_input[id(node.arguments[0])].append(node.arguments[1])
                 captures.add(binding.capture)
-        keys: list[Any] = [key for row in keys_by_input.values() if len(row) > 1 for key in row]
-        for capture in captures if keys else ():
+        rows = dict.fromkeys(
+            tuple(key if _is_storable_key(key) else None for key in row)
+            for row in keys_by_input.values()
+            if len(row) > 1
+        )
+        for capture in captures if rows else ():
             if stored := decode_function(self.data[capture]):
-                are_storable = all(map(_is_storable_key, keys))
-                stored.item_keys = list(dict.fromkeys(keys)) if are_storable else None
+                stored.item_keys = list(map(list, rows))
                 self.data[capture] = encode_function(stored)
 
 

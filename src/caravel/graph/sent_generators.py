@@ -4,15 +4,19 @@ A run draws from a copy, so the client's generator does not advance as it would 
 """
 
 import contextlib
+import dis
+import functools
 import inspect
+import itertools
 import threading
 import traceback
+import types
 import weakref
 from collections.abc import Hashable, Iterator
 from typing import Any
 
 from caravel.graph.nodes import Node
-from caravel.protocol.limits import MAX_SENT_GENERATOR_COUNT
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT, MAX_SENT_GENERATOR_COUNT
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 
@@ -33,7 +37,7 @@ class SentGenerators:
             name
             for frame, _ in traceback.walk_stack(inspect.currentframe())
             if get_module_kind(frame.f_globals.get("__name__", "")) in USER_KINDS
-            for name in _SEEDING_NAMES.intersection(frame.f_code.co_names)
+            for name in _list_seeding_names(frame.f_code)
         }
 
     def add_generator(self, node: Node[Any], generator: object, state_key: int) -> bool:
@@ -51,6 +55,22 @@ class SentGenerators:
                     del _holders[next(iter(_holders))]
                 return False
             return key not in self.added_keys and _holders[key][0]() is not node
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _list_seeding_names(code: types.CodeType) -> list[str]:
+    """Omit a variable or an attribute named `seed`, and the functions of the global generators."""
+    if _SEEDING_NAMES.isdisjoint(code.co_names):
+        return []
+    instructions = (item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG")
+    return [
+        item.argval
+        for owner, item in itertools.pairwise(instructions)
+        if item.opname in ("LOAD_ATTR", "LOAD_METHOD")
+        and item.argval in _SEEDING_NAMES
+        and owner.argval not in ("random", "torch")
+        and (item.argval != "seed" or item.opname == "LOAD_METHOD" or "NULL" in item.argrepr)
+    ]
 
 
 @contextlib.contextmanager

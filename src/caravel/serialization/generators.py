@@ -47,7 +47,7 @@ SHARED_GENERATOR_KEY = -1
 class _GeneratorTracker(threading.local):
     def __init__(self) -> None:
         self.run_generators: list[object] = []  # Held by the current function's state.
-        self.item_keys: list[int | str] | None = []  # Those of the current `StoredFunction`.
+        self.item_keys: list[list[int | str | None]] = []  # Those of the current `StoredFunction`.
         self.loaded_generators = collections.deque[tuple[int, object]](
             maxlen=MAX_TRACKED_GENERATOR_COUNT
         )
@@ -162,10 +162,9 @@ def add_shared_generators(generators: Iterable[object]) -> None:
     }
 
 
-def _keep_common_generators(container: object) -> None:
+def _keep_common_generators(container: object, key: Any) -> None:
     """Each `node[key]` passes on the generators of its own item, such as one of `rng.spawn(n)`."""
-    keys = generator_tracker.item_keys
-    common_ids = find_common_ids(container, None if keys is None else frozenset(keys))
+    common_ids = find_common_ids(container, key, generator_tracker.item_keys)
     generators = shared_state.generators
     shared_state.generators = {key: generators[key] for key in common_ids.intersection(generators)}
 
@@ -175,7 +174,7 @@ def call_task_function(
 ) -> Any:
     """The caller clears `shared_state.generators` once it has serialized the result."""
     if function is operator.getitem and shared_state.generators:
-        _keep_common_generators(args[0])
+        _keep_common_generators(*args)
     loaded_generators = generator_tracker.loaded_generators
     has_arrays = shared_state.has_read_only_arrays or shared_state.guarded_views
     if not (loaded_generators or shared_state.generators or has_arrays):

@@ -2,7 +2,6 @@
 
 import gc
 import types
-from collections.abc import Collection
 from typing import Any
 
 _SEVERAL_ITEMS = -1
@@ -10,9 +9,23 @@ _SEVERAL_ITEMS = -1
 _OPAQUE_TYPES = type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType
 
 
-def find_common_ids(container: Any, keys: Collection[int | str] | None) -> set[int]:
-    """Return the `id` of each object that several of the items `keys` hold. None means all."""
-    items = _select_items(container, keys)
+def find_common_ids(container: Any, key: Any, key_lists: list[list[int | str | None]]) -> set[int]:
+    """Return the `id` of each object that several tasks certainly take from `container`.
+
+    `key_lists` has the keys of each output. That of `container` is one of those with `key`.
+    """
+    if isinstance(key, slice):
+        return set()
+    stored_key = key if type(key) in (int, str) else None
+    id_sets = [
+        _find_repeated_ids(container, _select_items(container, keys))
+        for keys in key_lists
+        if stored_key in keys
+    ]
+    return set.intersection(*id_sets) if id_sets else set()
+
+
+def _find_repeated_ids(container: object, items: list[object]) -> set[int]:
     item_ids = set(map(id, items))
     holder_indices: dict[int, int] = {}
     for index, item in enumerate(items):
@@ -32,15 +45,17 @@ def find_common_ids(container: Any, keys: Collection[int | str] | None) -> set[i
     return {key for key, index in holder_indices.items() if index == _SEVERAL_ITEMS}
 
 
-def _select_items(container: Any, keys: Collection[int | str] | None) -> list[object]:
+def _select_items(container: Any, keys: list[Any]) -> list[object]:
     """Another class's `__getitem__` could have effects, so its items are not read."""
     if isinstance(container, dict):
-        return [item for key, item in dict.items(container) if keys is None or key in keys]
+        if None in keys:
+            return list(dict.values(container))
+        return [
+            dict.__getitem__(container, key) for key in keys if dict.__contains__(container, key)
+        ]
     if not isinstance(container, list | tuple):
         return []
-    length = len(container)
-    return [
-        item
-        for index, item in enumerate(container)
-        if keys is None or index in keys or index - length in keys
-    ]
+    items = list(container)
+    if None in keys:
+        return items
+    return [items[key] for key in keys if type(key) is int and -len(items) <= key < len(items)]

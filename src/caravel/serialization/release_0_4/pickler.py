@@ -62,7 +62,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduce_loaded_sentinel(value)
         if issubclass(type(value), type):
             return self._reduce_class(value)
-        reducer = _REDUCERS.get(type(value)) or _REDUCERS_BY_TYPE_NAME.get(type(value).__name__)
+        reducer = _REDUCERS.get(type(value)) or REDUCERS_BY_TYPE_NAME.get(type(value).__name__)
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         is_function = type(value) is types.FunctionType
@@ -199,7 +199,7 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = {
     functools.cached_property: _reduce_cached_property,
 }
 # For the types of packages that may not be imported.
-_REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
+REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
     **dict.fromkeys(_PROCESS_SINGLETONS, _reduce_process_singleton),
     **STORAGE_REDUCERS,
     "ForwardRef": _reduce_forward_reference,

@@ -34,11 +34,11 @@ _DATA_NAMES = {
     "array": "array _array_reconstructor",
     "builtins": "bool bytearray bytes complex dict float frozenset int list map range set slice "
     "str tuple zip",
-    "collections": "Counter OrderedDict defaultdict deque",
+    "collections": "ChainMap Counter OrderedDict defaultdict deque",
     "datetime": "date datetime time timedelta timezone tzinfo",
     "decimal": "Decimal",
     "fractions": "Fraction",
-    "ipaddress": "IPv4Address IPv4Network IPv6Address IPv6Network",
+    "ipaddress": "IPv4Address IPv4Interface IPv4Network IPv6Address IPv6Interface IPv6Network",
     "itertools": "starmap",
     "pathlib": "Path PosixPath PurePosixPath PureWindowsPath",
     "time": "struct_time",
@@ -69,8 +69,11 @@ _DATA_NAMES = {
     "scipy": "",
     "shapely": "_unpickle_linearring from_wkb set_precision",
     "torch": "Size _rebuild_parameter _rebuild_tensor_v2",
-    "xarray": "DataArray DataTree Dataset IndexVariable PandasIndex PandasIndexingAdapter "
-    "PandasMultiIndex PandasMultiIndexingAdapter Variable",
+    "xarray": "DataArray DataTree Dataset Frozen IndexVariable PandasExtensionArray PandasIndex "
+    "PandasIndexingAdapter PandasMultiIndex PandasMultiIndexingAdapter Variable",
+    # The `encoding` of a variable from a Zarr store has these.
+    "numcodecs": "Blosc GZip LZ4 Zlib Zstd",
+    "zarr": "BloscCodec BytesCodec Crc32cCodec GzipCodec VLenUTF8Codec ZstdCodec",
 }
 # So do the subclasses of these, if they are in the package of the key.
 _DATA_BASE_NAMES = {
@@ -96,6 +99,7 @@ _IMPORTED_NAMES = {
     ),
     *(f"caravel.serialization.{x}" for x in ("array_memory", "arrays", "buffer_views")),
     "caravel.serialization.exceptions",
+    "zarr.codecs",
 }
 _MARSHAL_HEADER = struct.Struct("<cI")
 
@@ -214,6 +218,8 @@ def _restore_arrow_array(function: Callable[..., Any], data: Any) -> Any:
 
 def require_plain_names(attributes: Any) -> None:
     """A special attribute could replace the class of an instance, or point NumPy to an address."""
+    if not isinstance(attributes, dict) and hasattr(type(attributes), "items"):
+        refuse_value(f"a {type(attributes).__name__} of attributes")  # Its source can still change.
     for name in attributes if isinstance(attributes, dict) else ():
         if isinstance(name, str) and name[:2] == name[-2:] == "__" and name != "__notes__":
             refuse_value(f"the attribute {name}")

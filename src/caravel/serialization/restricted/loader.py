@@ -138,8 +138,8 @@ class _RestrictedUnpickler(pickle._Unpickler):
     def _freeze_state(self, state: Any) -> None:
         require_data([state])
         for item in state if type(state) is tuple else [state]:
+            require_plain_names(item)
             if isinstance(item, dict):
-                require_plain_names(item)
                 self._states[id(item)] = item
 
 

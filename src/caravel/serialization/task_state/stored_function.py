@@ -25,8 +25,8 @@ class StoredFunction(Record):
     unimported_names: list[str] = []  # Local modules that only a call would import.
     # Each is an index into the payload's instances, and one into its `memory_guards.list_views`.
     guarded_regions: list[tuple[int, int]] = []
-    # For the function of `node[key]`: the keys with which several tasks take items of one output.
-    item_keys: list[int | str] | None = []  # None if only their tasks know them.
+    # For the function of `node[key]`: for each output with several item tasks, their keys.
+    item_keys: list[list[int | str | None]] = []  # None stands for a key of another type.
 
 
 _decode_function = msgspec.msgpack.Decoder(StoredFunction).decode
