@@ -7,11 +7,14 @@
 **Cause.** The start treated any failed check as a reason to fetch the state from the peers, and removed the file first.
 
 **Fix.** The start first rebuilds the list indices. The only replica of a shard also drops just the corrupt result or archive of a run,
-even if a read has already renamed the file. A history that stays unusable, or whose snapshot is, is renamed to `history.corrupt`.
+even if a read has already renamed the file. A history that stays unusable, or whose snapshot or log is, is renamed to `history.corrupt`.
 
 **Attempts and limits.** A shard with peers drops no row, since a peer has it. Damage to the file's structure still empties the replica, and
 only SQLite's own recovery tools can then read the renamed file.
 
-**Tests.** `damaged_index_deletes_only_history.py`, with four kinds of damage.
+A second tester found three gaps in the first fix. A corrupt log still removed the file, and SQLite's own log was not renamed with it. The
+renamed file could also leave no room for the leader's snapshot, which was a regression. It is now removed in that one case.
+
+**Tests.** `damaged_index_deletes_only_history.py`, `corrupt_log_deletes_only_history.py`, `renamed_history_blocks_recovery.py`.
 
 **Cost.** A start on a damaged file checks it up to three times. The renamed file takes space until an operator deletes it.

@@ -69,6 +69,9 @@ class DigestStateMachine:
         self.has_exported_file = (directory / "exported").exists()
         (directory / "exported").unlink(missing_ok=True)
 
+    def remove_kept_files(self):
+        pass
+
     def handle_leadership(self, is_leader):
         self.changed.set()
 

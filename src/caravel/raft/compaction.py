@@ -36,6 +36,7 @@ from caravel.raft.snapshots import (
     write_manifest,
 )
 from caravel.raft.state_machine import StateMachine
+from caravel.raft.storage import RaftStorage
 from caravel.raft.wire import SnapshotAcknowledgement
 from caravel.transport.connection import CONNECT_ERRORS, Connection
 
@@ -47,7 +48,10 @@ MAX_HANDOVER_COUNT = 5  # After these, the other replicas are down or corrupt as
 
 
 def restore_state_machine(
-    state_machine: StateMachine, store: SnapshotStore, snapshot: SnapshotMetadata
+    state_machine: StateMachine,
+    store: SnapshotStore,
+    storage: RaftStorage,
+    snapshot: SnapshotMetadata,
 ) -> bool:
     """Load `snapshot` at startup. If that fails, reset the state machine and return False."""
     if snapshot.index > 0:
@@ -57,7 +61,7 @@ def restore_state_machine(
             return True
         except CorruptStateError as error:
             logger.error("starting empty and unverified: %s", error)
-    state_machine.reset(keeps_files=snapshot.index > 0)
+    state_machine.reset(keeps_files=snapshot.index > 0 or storage.has_lost_records)
     return snapshot.index == 0
 
 

@@ -5,6 +5,7 @@ import logging
 import os
 import time
 import zlib
+from collections.abc import Collection
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -86,7 +87,9 @@ class RaftNode:
         self._marker = TmpfsMarker(self._identity, self._replica_index, self._path)
         store = self._snapshot_store = SnapshotStore(self._directory.snapshot_root)
         storage = self._storage = RaftStorage(self._directory.wal, self._marker, Random())
-        recovered = storage.recover(partial(restore_state_machine, self._state_machine, store))
+        recovered = storage.recover(
+            partial(restore_state_machine, self._state_machine, store, storage)
+        )
         logger.info("recovered directory=%s with %r", self._path, recovered.hard_state)
         founding_membership = self._build_founding_membership(recovered)
         self._core = RaftCore(
@@ -259,6 +262,16 @@ class RaftNode:
             for voter in reversed(self.latest_membership.list_voters())
             if voter.replica_index == replica_index
         )
+
+    def transfer_leadership_avoiding(self, excluded_indices: Collection[int]) -> bool:
+        """Start a transfer to the best follower of another replica index, if there is one."""
+        replication = self._core.replication
+        if (
+            replication is None
+            or (member_id := replication.find_successor(excluded_indices)) is None
+        ):
+            return False
+        return self.transfer_leadership(get_replica_index(member_id))
 
     def send_overdue_heartbeats(self) -> None:
         """Call this during work that can delay the loop's timers beyond the election timeout."""

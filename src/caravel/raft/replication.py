@@ -255,12 +255,13 @@ class Replication:
         ]
         return self._compute_quorum_value([(self._leader, self.sequence + 1), *replies])
 
-    def find_successor(self) -> int | None:
+    def find_successor(self, excluded_indices: Collection[int] = ()) -> int | None:
         """Return the verified voter that is most up to date."""
         candidates = [
             (progress.match_index, progress.acknowledged_sequence, member.member_id)
             for member in self._log.membership.members
             if member.role is Role.VOTER
+            and member.replica_index not in excluded_indices
             and (progress := self.followers.get(member.member_id))
             and progress.counts_as_verified(self._log.latest_nonces)
         ]

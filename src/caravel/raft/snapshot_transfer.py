@@ -165,7 +165,11 @@ async def receive_snapshot(
     """Fill and verify `directory`. The caller acknowledges the returned request."""
     while isinstance(message := await inbox.receive_message(), SnapshotOffer | SnapshotChunk):
         if isinstance(message, SnapshotOffer):
-            _check_free_space(directory, message.size)
+            try:
+                _check_free_space(directory, message.size)
+            except OSError:
+                state_machine.remove_kept_files()  # The leader has every commit.
+                _check_free_space(directory, message.size)
         else:
             await asyncio.to_thread(_append_chunk, directory, message)
         connection.send(SnapshotAcknowledgement())

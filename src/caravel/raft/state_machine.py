@@ -56,5 +56,8 @@ class StateMachine(Protocol):
         With `keeps_files`, this replica's log cannot rebuild the state, so its files are renamed.
         """
 
+    def remove_kept_files(self) -> None:
+        """Remove what `reset` has kept, to make room for a leader's snapshot."""
+
     def handle_leadership(self, is_leader: bool) -> None:
         """Start or stop serving. A serving leader has applied all prior terms."""

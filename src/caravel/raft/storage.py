@@ -72,6 +72,7 @@ class RaftStorage:
         self._wal = wal
         self._marker = marker
         self._random = random
+        self.has_lost_records = False  # The last recovery has found a corrupt or an empty log.
 
     def write(self, batch: WriteBatch) -> None:
         """Sync `batch`, then update the marker. Only then may the replica act on it."""
@@ -97,6 +98,7 @@ class RaftStorage:
         `load_snapshot` restores the state machine, or resets it and returns False.
         """
         records, is_corrupt = self._wal.recover()
+        self.has_lost_records = is_corrupt or not records
         if is_corrupt:
             logger.error("the write-ahead log is corrupt; its later records come from the peers")
         recovered = _replay_records(records)

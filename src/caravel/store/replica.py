@@ -187,6 +187,9 @@ class Replica:
         self.state.history.open(min_index=0)
         self.state.restore_snapshot(self._empty_snapshot)
 
+    def remove_kept_files(self) -> None:
+        self.state.history.remove_unusable_file()
+
     def handle_leadership(self, is_leader: bool) -> None:
         if is_leader:
             self.leader = LeaderService(

@@ -22,6 +22,7 @@ from caravel.store.runs.record import decode_record
 from caravel.store.runs.reports import build_run_info
 from caravel.store.runs.usage import compute_run_usage
 from caravel.store.sqlite_checks import (
+    SQLITE_ERRORS,
     execute_with_rows,
     open_connection,
     split_parameters,
@@ -199,6 +200,15 @@ def check_integrity(connection: sqlite3.Connection) -> None:
     for run_id, *values in connection.execute(statement):
         for value in values:
             verify_value(run_id, value)
+
+
+def may_have_runs(path: Path) -> bool:
+    with (
+        contextlib.suppress(*SQLITE_ERRORS),
+        contextlib.closing(open_connection(path)) as connection,
+    ):
+        return bool(connection.execute("SELECT 1 FROM runs LIMIT 1").fetchall())
+    return True
 
 
 def remove_database(path: Path) -> None:

@@ -78,6 +78,8 @@ class RunHistory:
         self.index_problem: str | None = None  # While set, a list could omit runs.
         self._path = path
         self._corrupt_path = path.with_suffix(".corrupt")
+        # It exists once the replica has given up `_corrupt_path`, and started empty.
+        self._corrupt_wal_path = path.with_suffix(".corrupt-wal")
         self._changes: deque[ChangeSet] = deque([ChangeSet()])  # Only the last one is mutable.
         self._written_index = 0
         self._has_changes = asyncio.Event()
@@ -134,7 +136,7 @@ class RunHistory:
                 return self.open(min_index)
             except CorruptStateError as error:
                 logger.error("trying a repair: %s", error)
-        elif is_only_copy and self._corrupt_path.exists():
+        elif is_only_copy and self._corrupt_path.exists() and not self._corrupt_wal_path.exists():
             self._corrupt_path.rename(self._path)
         else:
             raise CorruptStateError(f"{self._path} is missing")
@@ -145,8 +147,18 @@ class RunHistory:
     def keep_unusable_file(self) -> None:
         """Rename the file, since it may have the last copy of a run."""
         self.close()
-        with contextlib.suppress(FileNotFoundError):
+        if self._path.exists():
+            # After a crash, this can be the empty file of an earlier start.
+            if self._corrupt_wal_path.exists() and not database.may_have_runs(self._path):
+                return
             self._path.replace(self._corrupt_path)
+        elif self._corrupt_wal_path.exists() or not self._corrupt_path.exists():
+            return
+        (wal_path := Path(f"{self._path}-wal")).touch()
+        wal_path.replace(self._corrupt_wal_path)
+
+    def remove_unusable_file(self) -> None:
+        database.remove_database(self._corrupt_path)
 
     @contextlib.contextmanager
     def _translate_corruption(self) -> Iterator[None]:
@@ -573,6 +585,7 @@ class RunHistory:
             if is_corruption_error(error):
                 # Without the file, the next start catches up from the other replicas.
                 with contextlib.suppress(OSError):
+                    self._corrupt_wal_path.unlink(missing_ok=True)
                     self._path.replace(self._corrupt_path)
                 abort_process(CorruptStateError(f"{self._path} is corrupt: {error}"))
             if is_io_error(error) and not is_full_disk_error(error):

@@ -31,10 +31,14 @@ def _measure_plan(plan: Plan) -> dict[str, int]:
     return {"run_count": 1, "task_count": plan.task_count, "plan_size": plan_size}
 
 
+def get_min_free_size(total_size: int) -> int:
+    return min(limits.MIN_FREE_DISK_SIZE, total_size // 10)
+
+
 def describe_full_disk(directory: Path, unwritten_size: int = 0) -> str | None:
     """Return None if the disk of `directory` has room for `unwritten_size` and for new runs."""
     disk = shutil.disk_usage(directory)
-    min_free_size = min(limits.MIN_FREE_DISK_SIZE, disk.total // 10)
+    min_free_size = get_min_free_size(disk.total)
     if (free_size := max(disk.free - unwritten_size, 0)) >= min_free_size:
         return None
     return (

@@ -11,6 +11,7 @@ from caravel.protocol.errors import CaravelError
 from caravel.protocol.limits import MIN_FREE_COMMIT_DISK_SIZE
 from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.link import BlobLink
+from caravel.store.leader.admission import get_min_free_size
 from caravel.transport.credentials import Credentials
 
 MEASUREMENT_INTERVAL_S = 0.2
@@ -35,7 +36,7 @@ class DiskMonitor:
         self._directory = directory
         self._on_measurement = on_measurement
         self._disks: dict[BlobLink, DiskSpace] = {}
-        self._replica_count = 0
+        self._links: list[BlobLink] = []  # By replica index.
         self._task = asyncio.create_task(self._measure_disks(shard_index, get_shards, credentials))
 
     def is_own_disk_full(self, unwritten_size: int) -> bool:
@@ -45,11 +46,20 @@ class DiskMonitor:
         return False
 
     def is_majority_full(self, unwritten_size: int) -> bool:
-        full_count = sum(
-            _lacks_commit_space(disk.free_size - unwritten_size, disk.total_size)
-            for disk in self._disks.values()
-        )
-        return 2 * full_count > self._replica_count
+        _, holding_indices = self.list_full_replicas(unwritten_size)
+        return 2 * len(holding_indices) > len(self._links)
+
+    def list_full_replicas(self, unwritten_size: int) -> tuple[list[int], list[int]]:
+        """Return the indices of those that would refuse runs, and that would hold back commits."""
+        refusing_indices, holding_indices = [], []
+        for index, link in enumerate(self._links):
+            if (disk := self._disks.get(link)) is not None:
+                free_size = disk.free_size - unwritten_size
+                if free_size < get_min_free_size(disk.total_size):
+                    refusing_indices.append(index)
+                if _lacks_commit_space(free_size, disk.total_size):
+                    holding_indices.append(index)
+        return refusing_indices, holding_indices
 
     def close(self) -> None:
         self._task.cancel()
@@ -62,7 +72,7 @@ class DiskMonitor:
             while True:
                 shards[:] = get_shards()
                 links = blob_client.list_links(shard_index) if shard_index < len(shards) else []
-                self._replica_count = len(links)
+                self._links = links
                 await asyncio.gather(*map(self._measure_disk, links))
                 self._disks = {link: self._disks[link] for link in links if link in self._disks}
                 self._on_measurement(list(self._disks.values()))

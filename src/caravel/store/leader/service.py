@@ -108,7 +108,9 @@ class LeaderService:
         """Let another replica lead, so that one full or hung disk does not stop the shard."""
         if (now := time.monotonic()) >= self._next_transfer_time:
             self._next_transfer_time = now + FULL_DISK_TRANSFER_INTERVAL_S
-            self._raft.transfer_leadership(None)
+            for indices in (*self._disks.list_full_replicas(self._history.unwritten_size), []):
+                if self._raft.transfer_leadership_avoiding(indices):
+                    return
 
     def _check_disk_space(self) -> None:
         """Keep the last space for cancellations and deletions. A full log ends its replica."""
