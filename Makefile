@@ -7,10 +7,10 @@ demo: .venv/installed-examples
 	$(BIN)/python examples/satellite_maps.py $(if $(SCENE),"$(SCENE)")
 
 test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal -m 'not slow'
+	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal -rfEs -m 'not slow'
 
 test-slow: .venv/installed-dev
-	$(BIN)/pytest --numprocesses auto --maxprocesses 6 --dist worksteal -m slow
+	$(BIN)/pytest --numprocesses auto --maxprocesses 6 --dist worksteal -rfEs -m slow
 
 test-dask: .venv/installed-dev
 	$(BIN)/python -m tests.dask_suite
