@@ -19,9 +19,12 @@ import numpy as np
 
 import caravel
 from tests.faults.harness import graphs
+from tests.faults.harness.records import CLUSTER_KEY
 from tests.faults.harness.values import compute_token, decode_value, encode_value
+from tests.support import wait_until
 
 RUN_TIMEOUT_S = 150
+DELETION_TIMEOUT_S = 30
 TRANSIENT_ERRORS = (caravel.ClusterUnavailableError, caravel.ClusterOverloadedError)
 
 
@@ -128,6 +131,7 @@ def check_result(steps, decoded):
 class DerivedLoad:
     def __init__(self, directory, user_files, scale):
         self.counts, self.results = collections.Counter(), []
+        self._finish_times = {}  # Of the runs in `results`, by ID.
         self._clients = [caravel.connect(path) for path in user_files]
         self._path, self._scale = Path(directory) / "derived.jsonl", scale
 
@@ -202,6 +206,7 @@ class DerivedLoad:
             self.call_with_retries(other_client.get_run, run.id).result(RUN_TIMEOUT_S)
             raise AssertionError(f"another user read run_id={run.id}")
         if generator.random() < 0.4:
+            self._finish_times[run.id] = self.call_with_retries(run.get_info).finished_at
             self.results.append((client, run, expected))
             return
         earlier = [item[1:] for item in self.results if item[0] is client][-2:]
@@ -219,9 +224,34 @@ class DerivedLoad:
         assert [decode_array(array) for array in run.result(RUN_TIMEOUT_S)] == expected, run.id
         self.append_record("reread", run_id=run.id)
 
+    @contextlib.contextmanager
+    def accept_deleted_run(self):
+        """Suppress a `RunNotFoundError` only if `delete --older-than` rightly reported that run."""
+        try:
+            yield
+        except caravel.RunNotFoundError as error:
+            run_id = next((item for item in list(self._finish_times) if item in str(error)), None)
+            if run_id is None:
+                raise
+            # The operator records a deletion after it has ended.
+            wait_until(lambda: self.is_deleted(run_id), DELETION_TIMEOUT_S, interval_s=0.5)
+            self.append_record("deleted by the operator", run_id=run_id)
+
+    def is_deleted(self, run_id):
+        for path in self._path.parent.glob("clients-*.records"):
+            for line in path.read_text().splitlines():
+                key, _, text = line.partition(" ")
+                if key == CLUSTER_KEY and run_id in text:
+                    with contextlib.suppress(json.JSONDecodeError):  # It is being written.
+                        record = json.loads(text)
+                        if run_id in record.get("run_ids", ()):
+                            return self._finish_times[run_id] < record["finished_before"]
+        return False
+
     def record_violation(self, function, *arguments):
         try:
-            function(*arguments)
+            with self.accept_deleted_run():
+                function(*arguments)
         except Exception:
             self.append_record("violation", traceback=traceback.format_exc())
             print(time.strftime("%X"), traceback.format_exc()[-1800:], flush=True)

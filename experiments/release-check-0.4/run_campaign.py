@@ -2,7 +2,6 @@
     [--separate-faults] [--features CHECK,...] CAMPAIGN_OPTIONS
 
 Adds contract_load.py and feature_load.py to the campaign of 0.3.0, whose options it takes.
-With `--operations`, the derived load reports the old runs that those delete.
 """
 
 import argparse
