@@ -2,7 +2,6 @@
 
 from caravel.protocol.client_messages import RunStatus
 from caravel.protocol.identifiers import build_output_blob_id
-from caravel.protocol.limits import MAX_ISOLATED_LOSS_COUNT
 from tests.simulation.visible_graph import VisibleGraph
 from tests.simulation.workload import Behavior
 
@@ -11,6 +10,8 @@ FAILURE_CAUSES = {
     "worker_loss": Behavior.KILLS_WORKER,
     "digest_mismatch": Behavior.NONDETERMINISTIC,
 }
+
+MAX_ISOLATED_LOSS_COUNT = 4  # From docs/reliability.md, so that the product cannot relax it.
 
 
 class PromiseChecker:

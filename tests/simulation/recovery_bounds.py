@@ -1,8 +1,6 @@
 """What holds once faults have stopped: runs end soon, and no budget counts a freed output."""
 
-from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
 from caravel.store.runs.recovery import list_released_outputs
-from caravel.worker.scheduling.restores import UNMOVED_OUTPUT_DELAY_S
 from tests.simulation.data_plane import DISK_RATE
 from tests.simulation.workload import RETRY_COUNT, Behavior
 
@@ -12,6 +10,8 @@ CHECK_INTERVAL_S = 0.5
 # A claim, a commit and an upload each take a few of these.
 ROUND_TRIPS_PER_TASK = 8
 LASTING_FAULT_TIMEOUT_S = 200
+# The documented wait for a silent holder, and the interval at which readers try that holder.
+MISMATCH_TIMEOUT_S = 12 + 2
 
 
 def _is_lasting_fault(entry):
@@ -22,7 +22,7 @@ def _is_lasting_fault(entry):
 def _compute_mismatch_deadline(run):
     """After a mismatch a silent holder may still return, and readers try it at intervals."""
     times = [
-        faults.first_failed_restore_at + RESTORE_MISMATCH_TIMEOUT_S + UNMOVED_OUTPUT_DELAY_S
+        faults.first_failed_restore_at + MISMATCH_TIMEOUT_S
         for faults in run.record.fault_counts.values()
         if faults.failed_restore_count
     ]
@@ -37,7 +37,7 @@ class RecoveryBounds:
         self._leak_times = {}
 
     def wait_for_runs(self, is_finished):
-        start_time, settling_s = self._clock.now, self._settling_s
+        start_time, mismatch_deadlines = self._clock.now, {}  # By run ID.
         remaining_tasks = {}  # By run ID and index in the workload.
         while not all(map(is_finished, self._system.workloads)):
             if leaders := self._system.shard.get_leaders():
@@ -46,10 +46,18 @@ class RecoveryBounds:
                 ).application.state.table.runs
                 for run in runs.values():
                     remaining_tasks |= self._find_remaining_tasks(run)
-                    settling_s = max(settling_s, _compute_mismatch_deadline(run) - start_time)
+                    deadline = mismatch_deadlines.get(run.run_id, 0)
+                    mismatch_deadlines[run.run_id] = max(deadline, _compute_mismatch_deadline(run))
                 if self._clock.now > start_time + self._settling_s:
                     self._check_budgets(runs)
-            bound_s = settling_s + MAX_WORK_FACTOR * self._compute_work_s(remaining_tasks)
+            # Only a run with a mismatch of its own gets time to wait for a holder.
+            deadline = min(
+                mismatch_deadlines.get(run_id, 0)
+                for run_id in self._system.workloads
+                if not is_finished(run_id)
+            )
+            bound_s = max(self._settling_s, deadline - start_time)
+            bound_s += MAX_WORK_FACTOR * self._compute_work_s(remaining_tasks)
             if any(map(_is_lasting_fault, remaining_tasks.values())):
                 bound_s = LASTING_FAULT_TIMEOUT_S
             assert self._clock.now - start_time < bound_s, f"recovery: a run takes over {bound_s=}"
