@@ -108,6 +108,8 @@ def compile_dask_graph(
         )
         side_effects.has_target_check = not has_client and add_target_check(editor, classifier)
         steps = extract_client_steps(editor, output_keys, classifier, has_client)
+        for key, owner_key in editor.owner_keys.items():
+            options_by_key[key] = options_by_key.get(owner_key, {})
         source = editor.build_graph(steps.input_keys if steps else output_keys)
         return convert_graph(source, steps, reads)
 

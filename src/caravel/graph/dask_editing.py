@@ -18,12 +18,17 @@ class GraphEditor:
     def __init__(self, graph: Graph, output_keys: list[Hashable]) -> None:
         ancestors = select_ancestors(graph, output_keys)
         self.entries = {key: _remove_identity(entry) for key, entry in ancestors.items()}
+        self.owner_keys: dict[Hashable, Hashable] = {}  # Those of Dask, by added key.
         self._added_key_count = 0
         self._inlined_keys: set[Hashable] = set()
 
-    def create_key(self, name: str) -> Any:
+    def create_key(self, name: str, owner_key: Hashable = None) -> Any:
+        """`owner_key` is the task that the new key computes a part of."""
         self._added_key_count += 1
-        return name, "caravel", self._added_key_count
+        key = name, "caravel", self._added_key_count
+        if owner_key is not None:
+            self.owner_keys[key] = self.owner_keys.get(owner_key, owner_key)
+        return key
 
     def resolve_key(self, key: Hashable) -> Hashable:
         while isinstance(entry := self.entries[key], Alias):
@@ -102,7 +107,7 @@ class GraphEditor:
             is_computation = type(item) is Task and (item.dependencies or item.has_subgraph())
             if not is_computation and not any(map(is_selected, self.iterate_operands(item))):
                 return item
-            new_keys.append(new_key := self.create_key(key_split(item.key or key)))
+            new_keys.append(new_key := self.create_key(key_split(item.key or key), key))
             self.entries[new_key] = item
             return TaskRef(new_key)
 
@@ -115,7 +120,9 @@ class GraphEditor:
 
     def _inline_subgraph(self, key: Hashable, entry: Any) -> list[Hashable]:
         subgraph, output_key, input_keys, *inputs = entry.args
-        new_keys = {item: self.create_key(key_split(item)) for item in (*subgraph, *input_keys)}
+        new_keys = {
+            item: self.create_key(key_split(item), key) for item in (*subgraph, *input_keys)
+        }
         self._inlined_keys.update(new_keys.values())
         new_keys[output_key] = key
         for inner_key, node in subgraph.items():

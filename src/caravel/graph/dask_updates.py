@@ -272,7 +272,7 @@ def _separate_user_code(
         if key in write_keys:
             if key in store_keys and (source := editor.find_argument_key(entry.args[0])) in keys:
                 # A lazy chunk may not be picklable, and its reads belong in the monitored task.
-                chunk_key = editor.create_key(key_split(source))
+                chunk_key = editor.create_key(key_split(source), source)
                 editor.entries[chunk_key] = Task(chunk_key, load_chunk, entry.args[0])
                 arguments = TaskRef(chunk_key), *entry.args[1:]
                 editor.entries[key] = Task(entry.key, entry.func, *arguments, **entry.kwargs)

@@ -357,7 +357,10 @@ def _describe_class(cls: type) -> object:
     if get_module_kind(cls.__module__) not in USER_KINDS and not is_class_pickled_by_value(cls):
         return None
     members = cls.__members__.items() if issubclass(cls, enum.Enum) else ()
-    attributes = {} if get_global_name(cls) else select_attributes(cls)
+    attributes = {}
+    if not get_global_name(cls):
+        attributes = {name: item for name, item in vars(cls).items() if type(item) in _SCALAR_TYPES}
+        attributes |= select_attributes(cls)
     if members:  # An enum's other attributes repeat its members.
         attributes = {name: item for name, item in attributes.items() if _is_own_method(item)}
     return (

@@ -4,10 +4,12 @@ Stored pickles call `set_shared_state` and `set_linked_state` by name.
 """
 
 import copyreg
+import dis
 import functools
 import gc
 import itertools
 import sys
+import types
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
@@ -20,6 +22,7 @@ _CONTAINER_TYPES = frozenset({dict, list, set, tuple})
 _MUTABLE_TYPES = _CONTAINER_TYPES - {tuple}
 _SCALAR_TYPES = frozenset({type(None), bool, bytes, float, int, str})
 _VALUE_MODULE_NAMES = frozenset({"datetime", "decimal", "fractions", "pathlib"})
+_LOCK_TYPE_NAMES = frozenset({"Condition", "RLock", "lock"})
 _MAX_COMPARED_DEPTH = 8
 _ORIGINALS_KEY = "caravel.originals"  # In a state, the attributes of which it has copies.
 
@@ -43,6 +46,8 @@ def reduce_custom_state(value: Any) -> Any:
         return constructor, arguments, state, *items, set_state and set_shared_state
     if state is attributes:
         return constructor, arguments, state, *items, set_state and set_linked_state
+    if _uses_lock(cls.__getstate__, attributes):  # Another thread may change the originals.
+        return constructor, arguments, state, *items
     # `__setstate__` may keep references to nested copies, so those cannot be replaced afterwards.
     max_depth = _MAX_COMPARED_DEPTH if set_state is None else 1
     originals = {
@@ -83,6 +88,17 @@ def _reduce_value_subclass(value: Any) -> Any:
     if not attributes or len(reduction := value.__reduce_ex__(4)) != 2:
         return NotImplemented
     return *reduction, attributes, None, None, set_raw_attributes
+
+
+def _uses_lock(get_state: Any, attributes: dict[str, Any]) -> bool:
+    has_lock = any(type(item).__name__ in _LOCK_TYPE_NAMES for item in attributes.values())
+    return has_lock or (hasattr(get_state, "__code__") and _enters_context(get_state.__code__))
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _enters_context(code: types.CodeType) -> bool:
+    has_with = any(item.opname == "WITH_EXCEPT_START" for item in dis.get_instructions(code))
+    return has_with or "acquire" in code.co_names
 
 
 def _is_user_method(method: object) -> bool:

@@ -48,10 +48,10 @@ class _DeletionGuard:
         sys.addaudithook(self._audit_event)
 
     def add_object(self, value: object, sequence_number: float) -> None:
-        reference = None
+        """Skip an object without weak references: a later one could inherit its `id`."""
         with contextlib.suppress(TypeError):
             reference = weakref.ref(value, functools.partial(self._remove_object, id(value)))
-        self._objects[id(value)] = sequence_number, reference
+            self._objects[id(value)] = sequence_number, reference
 
     def _remove_object(self, object_id: int, _reference: object) -> None:
         if self._collected_ids is None:
