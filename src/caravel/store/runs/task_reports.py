@@ -44,6 +44,8 @@ def read_task_definitions(
             task.output = None
         if task.output:
             task.output.random_seed = task.random_seed or task_index.to_bytes(4, "little")
+            if task.output.drawn_mask and not may_read_code:  # A restore would need its seed.
+                task.output.reference.is_unverified = True
         page.tasks.append(task)
         page.templates[task.template_index] = graph.get_template(task_index)
         blob_ids.update(literal_blob_ids)
