@@ -41,11 +41,9 @@ def _reduce_whole_view(view: Any) -> Any:
     """Another mapping may hold more than its items, such as a connection."""
     (mapping,) = gc.get_referents(view)
     is_plain = type(mapping) in (dict, collections.OrderedDict, collections.Counter)
-    return (
-        reduce_dict_view(view)
-        if is_plain or type(mapping) is collections.defaultdict
-        else NotImplemented
-    )
+    if type(mapping) is collections.defaultdict:  # A function's closure may hold anything.
+        is_plain = isinstance(mapping.default_factory, type | None)
+    return reduce_dict_view(view) if is_plain else NotImplemented
 
 
 def _reduce_weak_container(container: Any) -> Any:

@@ -2,6 +2,8 @@
 
 import contextlib
 import contextvars
+import io
+import sys
 import types
 from collections.abc import Iterator
 
@@ -9,6 +11,13 @@ import cloudpickle
 
 # By `id`. Each entry holds its object, so that the `id` is not reused.
 _results = contextvars.ContextVar[dict[int, tuple[bool, object]]]("results")
+
+
+class _TrialPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, value: object) -> object:
+        if type(value) is io.TextIOWrapper and value not in (sys.stdout, sys.stderr):
+            raise TypeError("cloudpickle copies the text of a file, which `CodePickler` refuses")
+        return super().reducer_override(value)
 
 
 @contextlib.contextmanager
@@ -25,7 +34,7 @@ def is_picklable(value: object) -> bool:
     results = _results.get({})
     if id(value) not in results:
         try:
-            cloudpickle.dump(value, types.SimpleNamespace(write=lambda _: None))
+            _TrialPickler(types.SimpleNamespace(write=lambda _: None)).dump(value)
         except Exception:
             results[id(value)] = False, value
         else:

@@ -12,6 +12,7 @@ from typing import Any
 
 from caravel.serialization.context.user_code import is_user_file, iterate_frames
 from caravel.serialization.modules.locations import get_namespace, get_registered_name
+from caravel.serialization.thread_frames import get_thread_frames
 
 _PROMPT_NAMES = "<stdin", "<console", "<python-input"
 _EXECUTING_NAMES = frozenset({"exec", "run_path"})
@@ -22,7 +23,7 @@ _executed_code: dict[types.CodeType, None] = {}
 
 def list_executed_code() -> list[types.CodeType]:
     """Return the top levels that were running at a bind, and the statements of Python's prompt."""
-    main_frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    main_frame = get_thread_frames().get(threading.main_thread().ident or 0)
     for frame in (*iterate_frames(main_frame), *iterate_frames(sys._getframe(1))):
         code, namespace = frame.f_code, frame.f_globals
         if code.co_name != "<module>" or "_ih" in namespace or not is_user_file(code.co_filename):

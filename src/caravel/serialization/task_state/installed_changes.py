@@ -62,6 +62,7 @@ from caravel.serialization.task_state.plugin_items import (
     select_plugin_keys,
 )
 
+_IMMUTABLE_TYPE_FLAG = 1 << 8  # `Py_TPFLAGS_IMMUTABLETYPE`: no attribute can be assigned.
 _DEFINITION_TYPES = type, types.FunctionType, types.BuiltinFunctionType
 _WRAPPER_TYPES = types.FunctionType, CACHED_FUNCTION_TYPE
 _MAX_LAYER_COUNT = 16
@@ -226,7 +227,10 @@ def _iterate_indirect_paths(programs: list[CodePaths]) -> Iterator[GlobalPath]:
         value = sys.modules.get(path.module_name) if path.names else None
         for name in path.names:
             value = get_namespace(value).get(name)
-        namespace = vars(value) if issubclass(type(value), type) else get_namespace(value)
+        is_class = issubclass(type(value), type)
+        if is_class and value.__flags__ & _IMMUTABLE_TYPE_FLAG:  # type: ignore[union-attr]
+            continue
+        namespace = vars(value) if is_class else get_namespace(value)
         for name, item in list(namespace.items()):
             is_constant = type(item) in SCALAR_TYPES or issubclass(type(item), type)
             if (is_constant and name in stored_names) or is_user_function(get_plain_function(item)):

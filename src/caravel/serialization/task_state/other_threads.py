@@ -1,7 +1,8 @@
 """Finds the user's other threads, which may change a value while this thread copies it."""
 
-import sys
 import threading
+
+from caravel.serialization.thread_frames import get_thread_frames
 
 _OWN_NAME_PREFIX = "caravel-"
 
@@ -17,5 +18,5 @@ def list_other_threads() -> list[threading.Thread]:
 
 def has_other_threads() -> bool:
     """`threading` does not list a thread that `_thread` or a native library has started."""
-    unlisted_ids = sys._current_frames().keys() - {item.ident for item in threading.enumerate()}
+    unlisted_ids = get_thread_frames().keys() - {item.ident for item in threading.enumerate()}
     return bool(list_other_threads() or unlisted_ids - {threading.get_ident()})
