@@ -21,9 +21,9 @@ def test_loads_in_descending_order_exceed_the_budget_by_one_output():
     assert budget.admit_task(build_load(run, 3))
 
 
-def test_returned_task_is_ordered_by_its_root():
+def test_returned_task_is_ordered_by_its_position():
     budget, run = OutputBudget(slot_count=2, memory_limit=128 * MIB), LocalRun("run", 0, 0)
-    run.root_indices = {index: index - 90 for index in range(100, 110)} | {110: 0}
+    run.positions = {index: index - 90 for index in range(100, 110)} | {110: 0}
     indices = [index for index in range(100, 110) if budget.admit_task(build_load(run, index))]
     assert indices == [100, 101, 102, 103, 104]
     assert budget.admit_task(build_load(run, 110))

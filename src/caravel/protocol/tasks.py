@@ -114,7 +114,8 @@ class TaskSpec(Record):
     sibling_outputs: list[OutputReference] = []  # Other inputs of the joins that wait only for it.
     relay: WorkerId | None = None  # It got tasks of the same fan-out, and so their shared inputs.
     repeated_upload_fault_count: int = 0  # See `FaultCounts`.
-    root_index: int | None = None  # Of a returned task: its ancestor among the tasks of the plan.
+    # Of a returned task: its rank in depth-first order, between two indices of the plan.
+    position: float | None = None
     random_seed: bytes = b""  # See `build_task_seed`.
     is_recovery: bool = False  # A restore, or a task that has lost an owner.
 

@@ -30,7 +30,7 @@ def _measure_earlier_outputs(task: LocalTask) -> int:
     sizes = run.output_sizes
     if task.estimate.output_size <= MAX_HEAP_OBJECT_SIZE:  # A budget holds very many of these.
         sizes = dict(itertools.islice(sizes.items(), MAX_SAMPLED_OUTPUT_COUNT))
-    if run.root_indices:
+    if run.positions:
         position = run.get_position(task_index)
         earlier_sizes = [
             size for index, size in sizes.items() if run.get_position(index) < position

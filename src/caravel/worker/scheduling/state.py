@@ -29,7 +29,7 @@ LATENCY_SMOOTHING = 0.2
 MAX_LATENCY_GROWTH = 4  # Per sample, so that an election or an import is not the usual latency.
 
 
-def _get_position(task: LocalTask) -> tuple[int, int]:
+def _get_position(task: LocalTask) -> tuple[float, int]:
     return task.run.get_position(task.spec.task_index)
 
 
@@ -128,8 +128,8 @@ class WorkerState:
 
     def add_task(self, run: LocalRun, spec: TaskSpec, is_pinned: bool = False) -> None:
         template, reported = spec.template, spec.estimate
-        if spec.root_index is not None:
-            run.root_indices[spec.task_index] = spec.root_index
+        if spec.position is not None:
+            run.positions[spec.task_index] = spec.position
         estimate = run.estimates.setdefault(reported.template_index, reported)
         if reported.sample_count > estimate.sample_count:
             estimate.duration_s, estimate.output_size = reported.duration_s, reported.output_size

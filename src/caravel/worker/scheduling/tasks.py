@@ -90,7 +90,7 @@ class LocalRun:
     output_sizes: dict[int, int] = field(default_factory=dict)
     stored_size: int = 0  # Their sum.
     unbudgeted_size: int = 0  # Of the small outputs that are not among them.
-    root_indices: dict[int, int] = field(default_factory=dict)  # See `TaskSpec.root_index`.
+    positions: dict[int, float] = field(default_factory=dict)  # See `TaskSpec.position`.
     next_output_audit_at: float = 0.0  # When a heartbeat lists them again.
     frontier_index: int = -1  # See `MemoryNeed`.
     required_size: int = 0
@@ -100,9 +100,9 @@ class LocalRun:
     )
     moved_outputs: dict[int, OutputReference] = field(default_factory=dict)
 
-    def get_position(self, task_index: int) -> tuple[int, int]:
-        """Return a key for the depth-first order, in which a returned graph follows its root."""
-        return self.root_indices.get(task_index, task_index), task_index
+    def get_position(self, task_index: int) -> tuple[float, int]:
+        """Return a key for the depth-first order, in which a returned graph follows its parent."""
+        return self.positions.get(task_index, task_index), task_index
 
     def list_waiting_tasks(self) -> list["LocalTask"]:
         return [task for task in self.tasks.values() if task.state in WAITING_STATES]

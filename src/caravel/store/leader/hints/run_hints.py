@@ -1,5 +1,6 @@
 """The estimates and the task order of one run."""
 
+import itertools
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -57,7 +58,8 @@ class RunHints:
         self._created_at = time.monotonic()
         self._summary_expiry_time = self._memory_need_expiry_time = 0.0
         self._required_size = 0
-        self.root_indices: dict[int, int] = {}  # See `TaskSpec.root_index`. By returned task.
+        self.positions: dict[int, float] = {}  # See `TaskSpec.position`. By returned task.
+        self._position_steps: dict[int, float] = {}  # Between the tasks that a task returned.
         self._returned_indices: dict[int, list[int]] = {}  # By the task that returned them.
         self._later_indices = self._iterate_sequential_order()
         self._frontier_index = 0
@@ -77,10 +79,7 @@ class RunHints:
         self.join_indices += [-1] * (task_count - start)
         self.is_chained += bytes(task_count - start)
         self._index_tasks(range(start, task_count))
-        for index in range(max(start, record.plan.task_count), task_count):
-            if (parent_index := run.graph.get_parent_index(index)) is not None:
-                self._returned_indices.setdefault(parent_index, []).append(index)
-                self.root_indices[index] = self.root_indices.get(parent_index, parent_index)
+        self._position_returned_tasks(range(max(start, record.plan.task_count), task_count))
         template_indices = set(map(run.get_template_index, range(start, task_count)))
         for index, commit in enumerate(record.commits[start:], start):
             if commit and (output := record.outputs[index]):
@@ -88,6 +87,18 @@ class RunHints:
                 estimate.add_sample(commit.duration_s, output.size)
         for template_index in sorted(template_indices):
             self._update_work(template_index)
+
+    def _position_returned_tasks(self, task_indices: range) -> None:
+        """Divide each parent's interval. In deep recursion positions tie, and indices decide."""
+        get_parent_index = self.run.graph.get_parent_index
+        for parent_index, group in itertools.groupby(task_indices, get_parent_index):
+            assert parent_index is not None
+            indices = self._returned_indices[parent_index] = list(group)
+            grandparent_index = get_parent_index(parent_index)
+            width = 1.0 if grandparent_index is None else self._position_steps[grandparent_index]
+            step = self._position_steps[parent_index] = width / len(indices)
+            start = self.positions.get(parent_index, parent_index)
+            self.positions.update({index: start + i * step for i, index in enumerate(indices)})
 
     def _index_tasks(self, task_indices: range) -> None:
         heights, join_indices, counts = self.heights, self.join_indices, self._height_counts

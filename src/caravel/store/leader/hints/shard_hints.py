@@ -108,7 +108,7 @@ class ShardHints:
             index = spec.task_index
             spec.estimate = hints.estimates[run.get_template_index(index)]
             spec.join_index = hints.join_indices[index]
-            spec.root_index = hints.root_indices.get(index)
+            spec.position = hints.positions.get(index)
             spec.stage = index * hints.stages_per_task - hints.heights[index]
             if hints.is_chained[index] and len(spec.inputs) <= 1 and spec.expected_digest is None:
                 spec.successor_probability = 1.0  # Most tasks have no join before or after them.
