@@ -15,3 +15,12 @@ the allowance stays on its worker, as in 0.4.0. A bucket has no limit.
 
 **Cost.** On a store with little room, or for an output above a worker's share, N133 can show again. `reuse=` of a completed run
 recomputes such an output. One `statvfs` per 0.2 s on a leader.
+
+## Given up
+
+An output above the allowance still fails its run with `DigestMismatch` if it is lost after a read and its bytes vary. Its bytes then exist nowhere.
+
+**Attempt.** A build uploaded such an output regardless of the allowance. With an output of 48 MiB and disks of 96 MiB, the task did not commit
+in 40 s, even before any fault. That is this bug's first symptom, and 0.4.0 completes such a run. Refusing the run would also break it.
+
+`unverified_output_on_full_store.py` is an expected failure.

@@ -75,6 +75,19 @@ def test_small_runs_submitted_three_at_a_time_do_not_pass_equal_work(start_syste
     assert measure_duration_s(system, get_large_record) < 27
 
 
+@pytest.mark.xfail(strict=True, reason="K77: the first runs of a stream count as small runs")
+def test_short_stream_delays_a_run_by_at_most_half(start_system):
+    system = start_system()
+    get_large_record = submit_run(system, [[]] * 16 * SLOT_COUNT, 0.25, "ada")  # 4 s alone.
+    system.clock.run_for(0.5)
+    record_getters = []
+    for index in range(16):
+        if index >= 3:
+            measure_duration_s(system, record_getters[index - 3])
+        record_getters.append(submit_run(system, [[]] * SLOT_COUNT, 0.25, "bob"))
+    assert measure_duration_s(system, get_large_record) < 6
+
+
 def test_smallest_run_of_a_backlog_does_not_wait_for_the_whole_backlog(start_system):
     system, bounds_s = start_system(), [5, 4, 3, 2, 2, 1]
     record_getters = [
