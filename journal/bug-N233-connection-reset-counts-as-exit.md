@@ -6,10 +6,11 @@
 
 **Cause.** Any close that the leader had not started skipped the 12 s in which a holder may return.
 
-**Fix.** An exit needs evidence: an end of file, which `Connection.eof_received` records, or the registration of the process that the
+**Fix.** An exit needs evidence: an end of file, or the registration of the process that the
 launcher has started in that worker's place. The second covers a process that dies with unread data, for which the kernel sends a reset.
 
-**Failed attempt.** An earlier version of the first rule saw no end of file in 12 of 12 kills, and was reverted. Its fault was not traced.
+**Failed attempt.** An earlier version of the first rule saw no end of file in 12 of 12 kills, and was reverted. The leader reads its workers' sockets
+through `SharedReader`, which closed a connection without telling it of the end of file.
 
 **Tests.** `connection_reset_counts_as_exit.py` and `test_exit_needs_an_end_of_file_or_a_restart`.
 `test_lost_output_that_was_read_fails_the_run_and_its_retry_completes` shows that a kill still counts at once.

@@ -8,6 +8,7 @@ import traceback
 from collections import Counter
 from functools import partial
 
+from tests.simulation.lowered_limits import simulate_lowered_limits
 from tests.simulation.raft_scenario import simulate_raft
 from tests.simulation.system_scenario import simulate_system
 
@@ -17,19 +18,20 @@ SCENARIOS = {
     "dynamic": functools.partial(simulate_system, is_dynamic=True),
     "limited": functools.partial(simulate_system, is_dynamic=True, has_limits=True),
 }
+ALL_SCENARIOS = SCENARIOS | {"lowered": simulate_lowered_limits}  # It has tests of its own.
 MAX_TRACEBACK_COUNT = 2
 
 
 def run_seed(scenario, seed):
     try:
-        return seed, SCENARIOS[scenario](seed), None
+        return seed, ALL_SCENARIOS[scenario](seed), None
     except Exception:
         return seed, Counter(), traceback.format_exc()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("scenario", choices=ALL_SCENARIOS)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=1000)
     parser.add_argument("--process-count", type=int, default=None)

@@ -68,3 +68,20 @@ def test_end_of_a_connection_reaches_both_ends_and_no_other(credentials, cause):
         assert await wait_until_async(lambda: other_events) == [b"ping"]
 
     run_with_server(close_connections, credentials)
+
+
+def test_paused_connection_keeps_its_messages_and_its_end_of_file(credentials):
+    async def send_messages(server):
+        connection, events, peer = await connect_through(SharedReader(), server)
+        peer.on_close = (closed := asyncio.Event()).set
+        peer.pause_reading()
+        connection.send(b"ping")
+        await server.assert_serving()
+        assert not events
+        peer.resume_reading()
+        await wait_until_async(lambda: events == [b"ping"])
+        connection.close()
+        await closed.wait()
+        assert peer.has_received_eof
+
+    run_with_server(send_messages, credentials)

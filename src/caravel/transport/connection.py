@@ -78,6 +78,9 @@ class Connection(asyncio.Protocol):
         self._polled_sizes = 0, 0, 0  # Unsent, sent, and of the partially received frame.
         self._loop = asyncio.get_running_loop()
         self._transport = transport
+        # A `SharedReader` replaces these.
+        self.pause_socket: Callable[[], None] = lambda: transport.pause_reading()
+        self.resume_socket: Callable[[], None] = lambda: transport.resume_reading()
         self._encoder = FrameEncoder()
         self._decoder = FrameDecoder(message_type)
         self._unsent_proof = unsent_proof
@@ -203,12 +206,12 @@ class Connection(asyncio.Protocol):
 
     def pause_reading(self) -> None:
         """Stop reading from the socket. Messages that were already read are still delivered."""
-        if not self._transport.is_closing():
-            self._transport.pause_reading()
+        if not (self.is_closed or self._transport.is_closing()):
+            self.pause_socket()
 
     def resume_reading(self) -> None:
-        if not self._transport.is_closing():
-            self._transport.resume_reading()
+        if not (self.is_closed or self._transport.is_closing()):
+            self.resume_socket()
 
     def close(self) -> None:
         """Close the connection after writing the queued messages."""

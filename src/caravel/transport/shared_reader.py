@@ -1,6 +1,7 @@
 """Reads many connections through one descriptor, so that one call pauses them all."""
 
 import asyncio
+import functools
 import logging
 import os
 import select
@@ -34,6 +35,9 @@ class SharedReader:
             transport.pause_reading()
             self._receivers[descriptor] = connection, transport.get_protocol().data_received  # type: ignore[attr-defined]
             self._poller.register(descriptor, select.EPOLLIN)
+            set_events = functools.partial(self._poller.modify, descriptor)
+            connection.pause_socket = functools.partial(set_events, 0)
+            connection.resume_socket = functools.partial(set_events, select.EPOLLIN)
 
     def pause_reads(self, duration_s: float) -> None:
         """Leave messages in the kernel for `duration_s`, unless a pause is in progress."""
@@ -61,6 +65,7 @@ class SharedReader:
                 if not connection.is_closed and (data := os.read(descriptor, _READ_SIZE)):
                     receive_data(data)
                     continue
+                connection.has_received_eof = not connection.is_closed
             except BlockingIOError:
                 continue
             except OSError:

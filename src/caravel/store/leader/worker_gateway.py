@@ -107,6 +107,7 @@ class WorkerGateway:
         self._get_shards = get_shards
         self._shards = get_shards()
         self._releasing_ids: set[WorkerId] = set()
+        self._paused_sessions: dict[WorkerSession, None] = {}  # While the command queue is full.
         self._tick_count = 0
         self._silence_limit = SilenceLimit()
         self._last_return_tick = ACTIVE_SILENCE_TICK_COUNT
@@ -224,6 +225,8 @@ class WorkerGateway:
     def handle_tick(self) -> None:
         self._tick_count += 1
         self._writes.flush_replies()
+        if self._paused_sessions:
+            self._resume_sessions()
         self._close_silent_connections()
         if self._tick_count % LINK_COMPARISON_TICK_COUNT == 0:
             self.registry.update_min_link_rates()
@@ -235,6 +238,15 @@ class WorkerGateway:
         self._directed_offers.handle_tick(offer_delay_s)
         self._shards = self._get_shards()
 
+    def _resume_sessions(self) -> None:
+        has_room = len(self._batcher.queued_commands) < MAX_QUEUED_COMMAND_COUNT
+        for session in self._paused_sessions:
+            session.silent_tick_count = 0
+            if has_room:
+                session.connection.resume_reading()
+        if has_room:
+            self._paused_sessions.clear()
+
     def _start_session(self, connection: Connection, registration: Register) -> None:
         worker_id = registration.worker_id
         add_command, queue = self._batcher.add_command, self._batcher.queued_commands
@@ -244,9 +256,11 @@ class WorkerGateway:
             self.on_activity()
             if not isinstance(message, TaskCommand):
                 self._handle_unlogged_message(session, message)
-            elif len(queue) >= MAX_QUEUED_COMMAND_COUNT:
-                connection.close()
             else:
+                # A close would lose the results, and the next connection would resend everything.
+                if len(queue) >= MAX_QUEUED_COMMAND_COUNT and session not in self._paused_sessions:
+                    self._paused_sessions[session] = None
+                    connection.pause_reading()
                 if type(message) is CommitTask:
                     if message.output.log_text:
                         self._log_budgets.limit_commit_log(message)
