@@ -1,4 +1,4 @@
-# N345: one flipped bit in an index removed the whole history
+# N345, N422, N423: one flipped bit in an index removed the whole history
 
 **Found by.** A model tester, on real processes. 0.4.0 has it too.
 
@@ -12,7 +12,7 @@ even if a read has already renamed the file. A history that stays unusable, or w
 **Attempts and limits.** A shard with peers drops no row, since a peer has it. Damage to the file's structure still empties the replica, and
 only SQLite's own recovery tools can then read the renamed file.
 
-A second tester found three gaps in the first fix. A corrupt log still removed the file, and SQLite's own log was not renamed with it. The
+A second tester found three gaps in the first fix (N422, N423). A corrupt log still removed the file, and SQLite's own log was not renamed with it. The
 renamed file could also leave no room for the leader's snapshot, which was a regression. It is now removed in that one case.
 
 **Tests.** `damaged_index_deletes_only_history.py`, `corrupt_log_deletes_only_history.py`, `renamed_history_blocks_recovery.py`.

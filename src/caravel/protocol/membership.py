@@ -39,6 +39,8 @@ class Membership(FrozenRecord, frozen=True):
     address_version: int = 0  # Of the last cluster file that overrode the addresses.
     retired_addresses: tuple[str, ...] = ()  # Of the most recently removed voters, oldest first.
     retirement_versions: tuple[int, ...] = ()  # By retired address. Empty in logs of 0.4.0.
+    # For each `force-verify`: the last index of the forced leader's log, and its new term.
+    forced_positions: tuple[tuple[int, int], ...] = ()
 
     def get_retirement_versions(self) -> dict[str, int]:
         """Return the version that retired each address, or `version` if it is not recorded."""

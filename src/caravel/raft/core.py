@@ -577,13 +577,17 @@ class RaftCore:
         self.leader_id = self.member_id
         # A forced replica may lack committed versions. It logs its members under a current one.
         version = max(self.log.membership.version, self.state.min_membership_version)
+        positions = self.log.membership.forced_positions
         if accepted_nonces:
+            positions += ((self.log.last_index, self.state.term),)
             # Clients may know a higher one. `force_verification` has raised the term above it.
             version = max(version, self.state.term)
         self.replication = Replication(
             self.state.term,
             self.voter,
-            replace(self.declarations.build_membership(), version=version),
+            replace(
+                self.declarations.build_membership(), version=version, forced_positions=positions
+            ),
             self.log,
             self._limits,
             accepted_nonces,

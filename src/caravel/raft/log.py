@@ -79,6 +79,11 @@ class RaftLog:
         """Whether a current leader lacks a committed entry, which only a fork can cause."""
         if isinstance(request, SnapshotRequest):
             snapshot = request.snapshot
+            # A later snapshot has no entry to compare, but its history has none of an earlier term
+            # after such an index.
+            for index, term in snapshot.membership.forced_positions if snapshot.membership else ():
+                if self.commit_index > index and self.get_term(self.commit_index) < term:
+                    return True
             first_index, entries = snapshot.index, []
             previous = Entry(snapshot.term, leader_nonce=snapshot.leader_nonce)
         else:
