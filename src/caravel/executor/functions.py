@@ -1,6 +1,5 @@
 """The executor's loaded functions. They all belong to one environment."""
 
-import functools
 import mmap
 import os
 import weakref
@@ -9,7 +8,6 @@ from typing import Any
 
 from caravel.executor.environment import Environment
 from caravel.executor.mappings import create_memfd
-from caravel.executor.registrations import RegistrationLog
 from caravel.executor.user_directories import select_temporary_directory
 from caravel.file_system import write_fully
 from caravel.protocol.executor_messages import DataSource, FunctionCode, FunctionKey
@@ -54,10 +52,6 @@ class FunctionCache:
         self._run_ids: dict[BlobId, RunId] = {}  # Of each function's last call.
         self._buffer_files = weakref.WeakValueDictionary[BlobId, _BufferFile]()
 
-    @functools.cached_property
-    def _registrations(self) -> RegistrationLog:
-        return RegistrationLog()
-
     def prepare_function(
         self,
         key: FunctionKey,
@@ -67,7 +61,6 @@ class FunctionCache:
     ) -> Callable[..., Any]:
         """Apply the function's context and state, and return the function, for one call."""
         function_id, _ = key
-        self._registrations.undo_changes()
         if code is not None and function_id in self.preloaded_ids:
             self.preloaded_ids.remove(function_id)
         elif code is not None:
@@ -86,9 +79,7 @@ class FunctionCache:
                 self._load_requirements(function, literals, environment, self.context)
             function.discard_cached_results()
             self._run_ids[function_id] = run_id
-        prepared_function = function.prepare_call()
-        self._registrations.start_recording(function.cached_codes)
-        return prepared_function
+        return function.prepare_call()
 
     def prove_purity(self, key: FunctionKey) -> PurityProof | None:
         """Return a valid proof for the function that was just prepared, if there is one."""

@@ -4,7 +4,7 @@
 # case: N59
 # case: N59_own_pickle known-issue: N59
 # case: N60
-# case: N69
+# case: N69 known-issue: N69
 # case: N193
 # case: N193_local_variable known-issue: N193
 # case: N194

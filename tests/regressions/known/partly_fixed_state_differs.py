@@ -4,6 +4,8 @@
 # case: K79
 # case: K79_same_global known-issue: K79
 # case: N54
+# case: N54_kept_object known-issue: N54
+# case: N54_library_effect known-issue: N54
 # case: N54_late_effect known-issue: N54
 # case: N56
 # case: N56_short_thread known-issue: N56
@@ -91,6 +93,31 @@ PROGRAMS = {
                 yield {"bands": ["red"] if IS_CONTROL else SETTINGS["bands"]}
         got = get_outcome(lambda: client.submit(read_scale.map(iterate_jobs())).result(TIMEOUT_S))
         report_case("K79 iterator that changes the global of its items", [1, 1, 1], got)
+    """,
+    "N54_kept_object": """
+        import functools
+        ROWS, INDICES = [], []
+        @functools.cache
+        def get_counter():
+            return functools.partial(len, ROWS)
+        def count_rows(index):
+            INDICES.append(index)
+            ROWS.extend(range(index + IS_CONTROL))
+            return get_counter()() - IS_CONTROL
+        got = get_outcome(lambda: caravel.run_sequential(caravel.task(count_rows).map(range(3))))
+        report_case("N54 later change to a global in a cached partial", [0, 1, 2], got)
+    """,
+    "N54_library_effect": """
+        import functools, pandas
+        TABLE = {} if IS_CONTROL else pandas.DataFrame()
+        @functools.cache
+        def add_column():
+            TABLE["gain"] = [2]
+        def has_column(_):
+            add_column()
+            return "gain" in TABLE
+        got = get_outcome(lambda: client.submit(caravel.task(has_column).map("abc")).result(TIMEOUT_S))
+        report_case("N54 cached function that changes a dataframe", [True] * 3, got)
     """,
     "N54_late_effect": """
         import functools

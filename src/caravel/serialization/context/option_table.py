@@ -5,6 +5,7 @@ import os
 import re
 import sysconfig
 import warnings
+import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
@@ -16,6 +17,8 @@ from caravel.serialization.context.torch_options import read_torch_options, writ
 Options = dict[str, Any]
 
 FIGURE_MODULE_NAME = "matplotlib._pylab_helpers"
+# By the manager of a figure, the cache whose function opened it. It stays open while that exists.
+cached_figures = weakref.WeakKeyDictionary[object, weakref.ref[Any]]()
 _INLINE_BACKEND = "module://caravel.serialization.context.inline_backend"
 
 
@@ -169,7 +172,9 @@ def _write_zarr_config(module: Any, options: Options) -> None:
 
 def _close_other_figures(module: Any, numbers: list[int]) -> None:
     for number in module.Gcf.figs.keys() - numbers:
-        module.Gcf.destroy(number)
+        reference = cached_figures.get(module.Gcf.figs[number])
+        if reference is None or reference() is None:
+            module.Gcf.destroy(number)
 
 
 def _replace_items(target: Options, options: Options) -> None:

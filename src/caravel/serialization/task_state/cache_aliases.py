@@ -7,16 +7,20 @@ import types
 from typing import Any
 
 from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.task_state.buffers import find_memory_owner, is_array
+from caravel.serialization.task_state.data_snapshot import DataSnapshot
 from caravel.serialization.task_state.global_paths import GlobalPaths, ObjectPath, follow_path
 from caravel.serialization.task_state.live_state import ABSENT, LiveState
+from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.snapshot import get_instance_dict
 
 _MAX_RESCANNED_OBJECT_COUNT = 4096
+_CONTAINER_TYPES = dict, list, collections.OrderedDict, collections.defaultdict
 _SKIPPED_TYPES = type, types.ModuleType, types.FrameType
 
 
 class MissingSuccessorError(Exception):
-    """A result holds an object of the discarded load that cannot be replaced."""
+    """A result holds a changed object of the discarded load that cannot be replaced."""
 
 
 class LoadedObjects:
@@ -24,7 +28,7 @@ class LoadedObjects:
 
     def __init__(self, state: LiveState, mutable_ids: set[int], records_parts: bool) -> None:
         """Without `records_parts`, only the values of globals and attributes have paths."""
-        self.mutable_ids = mutable_ids
+        self.mutable_ids, self.records_parts = mutable_ids, records_parts
         roots: dict[ObjectPath, object] = {
             (id(owner), name): value for owner, name, value in state.assignments
         }
@@ -32,6 +36,9 @@ class LoadedObjects:
         self.paths = GlobalPaths(self.roots, [mutable_ids]).collect_paths(records_parts)
         # A task may drop an object, and another one must not get its `id`.
         self.objects = [self.resolve_path(path) for path in self.paths.values()]
+        self.arrays: dict[int, list[object]] = {}  # By the `id` of their memory's owner.
+        for array in filter(is_array, self.objects):
+            self.arrays.setdefault(id(find_memory_owner(array)), []).append(array)
 
     def resolve_path(self, path: ObjectPath) -> object:
         with contextlib.suppress(LookupError, TypeError):
@@ -43,12 +50,35 @@ class Successors:
     def __init__(self, old_load: LoadedObjects, new_load: LoadedObjects) -> None:
         self.discarded_ids = old_load.mutable_ids - new_load.mutable_ids
         self._old_load, self._new_load = old_load, new_load
+        self._checked_ids: set[int] = set()
 
     def get_successor(self, value: object) -> object:
-        path = self._old_load.paths.get(id(value))
+        """Return `value` itself if no path leads to it."""
+        if (path := self._old_load.paths.get(id(value))) is None and self._old_load.records_parts:
+            return value
         if path is None or type(successor := self._new_load.resolve_path(path)) is not type(value):
             raise MissingSuccessorError
         return successor
+
+    def check_unchanged(self, value: object) -> None:
+        """A result that keeps `value` must not show the changes of an earlier task."""
+        if id(value) not in self._checked_ids and type(value) is not types.FunctionType:
+            _check_equal([value], [self.get_successor(value)])
+            self._checked_ids.add(id(value))
+
+    def check_view(self, view: object) -> None:
+        for array in self._old_load.arrays.get(id(find_memory_owner(view)), ()):
+            if id(array) in self.discarded_ids:
+                self.check_unchanged(array)
+
+
+def _check_equal(old_values: list[object], new_values: list[object]) -> None:
+    if len(old_values) != len(new_values) or any(
+        old is not new
+        and PickleMonitor(old).compute_fingerprint() != PickleMonitor(new).compute_fingerprint()
+        for old, new in zip(old_values, new_values, strict=True)
+    ):
+        raise MissingSuccessorError
 
 
 class AliasReplacer:
@@ -61,9 +91,11 @@ class AliasReplacer:
     def has_holders(self) -> bool:
         return bool(self._holders)
 
-    def replace_aliases(self, results: list[object], successors: Successors) -> list[object]:
+    def replace_aliases(
+        self, results: list[object], successors: Successors, has_misses: bool
+    ) -> list[object]:
         """Change the containers in `results`, and return an equivalent of that list."""
-        search = _Search(successors)
+        search = _Search(successors, has_misses)
         for holder in self._holders.values():
             search.replace_items(holder)
         new_results = list(map(search.replace_value, results))
@@ -75,7 +107,8 @@ class AliasReplacer:
 
 
 class _Search:
-    def __init__(self, successors: Successors) -> None:
+    def __init__(self, successors: Successors, has_misses: bool) -> None:
+        self._has_misses = has_misses  # Whether the cached function ran in the discarded load.
         self.holders: dict[int, object] = {}
         self._successors = successors
         self._discarded_ids = successors.discarded_ids
@@ -88,7 +121,15 @@ class _Search:
             is_same = parts[0] is value.__func__ and parts[1] is value.__self__
             return value if is_same else types.MethodType(*parts)
         if id(value) in self._discarded_ids:
-            self._visited_ids.add(id(successor := self._successors.get_successor(value)))
+            successor = self._successors.get_successor(value)
+            if (
+                self._has_misses
+                and successor is not value
+                and id(successor) not in self._visited_ids
+            ):
+                # The function may have changed a library's object, such as a model that it fitted.
+                _check_equal(*(DataSnapshot([item]).library_objects for item in (value, successor)))
+            self._visited_ids.add(id(successor))
             return successor
         cls: Any = type(value)
         if cls is not tuple and not (issubclass(cls, tuple) and hasattr(cls, "_make")):
@@ -108,7 +149,7 @@ class _Search:
                 if (new_item := self.replace_value(item)) is not item:
                     holder.cell_contents, self.holders[id(holder)] = new_item, holder
             return
-        container: Any = holder if cls in (dict, list) else get_instance_dict(holder) or {}
+        container: Any = holder if cls in _CONTAINER_TYPES else get_instance_dict(holder) or {}
         if type(container) is list:
             keys, items = range(len(container)), container
         else:
@@ -123,10 +164,13 @@ class _Search:
         while pending and (max_count is None or (count := count + 1) <= max_count):
             cls: type = type(value := pending.popleft())
             if id(value) in self._discarded_ids:
-                raise MissingSuccessorError
+                self._successors.check_unchanged(value)
+                continue
             if cls in SCALAR_TYPES or id(value) in self._visited_ids:
                 continue
             self._visited_ids.add(id(value))
+            if is_array(value):
+                self._successors.check_view(value)
             if cls is types.FunctionType:
                 pending += value.__closure__ or ()
             elif not issubclass(cls, _SKIPPED_TYPES) and not (

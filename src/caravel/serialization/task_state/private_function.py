@@ -4,7 +4,6 @@ import functools
 import importlib
 import itertools
 import sys
-import types
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -19,12 +18,16 @@ from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.reducers import cached_function_hook
 from caravel.serialization.task_state.cache_aliases import LoadedObjects, Successors
 from caravel.serialization.task_state.constants import ConstantTable
-from caravel.serialization.task_state.live_state import LiveState, deactivate_state
+from caravel.serialization.task_state.data_snapshot import DataSnapshot
+from caravel.serialization.task_state.live_state import (
+    LiveState,
+    deactivate_state,
+    get_class_namespace,
+)
 from caravel.serialization.task_state.purity import PurityProof
-from caravel.serialization.task_state.references import unwrap_function
 from caravel.serialization.task_state.resources import guard_resources
 from caravel.serialization.task_state.shared_caches import GeneratorSearch, SharedCache
-from caravel.serialization.task_state.snapshot import ContentSnapshot, Lookup, StateSnapshot
+from caravel.serialization.task_state.snapshot import Lookup, StateSnapshot
 from caravel.serialization.task_state.stored_function import decode_function
 from caravel.serialization.values import deserialize_value, load_pickle, serialize_value
 
@@ -50,7 +53,6 @@ class PrivateFunction:
         self._roots: list[object] = []  # Of `_snapshot`.
         self._objects: LoadedObjects | None = None  # Only if there are such caches.
         self._records_parts = True  # False once the results have held none of those objects.
-        self.cached_codes: set[types.CodeType] = set()  # Of all of its cached functions.
         self._miss_counts: list[tuple[Any, int]] = []
         self._cache_searches: dict[object, GeneratorSearch] = {}  # By cached function.
         self._is_reused = False  # Whether the last `prepare_call` needed no load.
@@ -146,12 +148,13 @@ class PrivateFunction:
         """Unlike `_snapshot`, the result has the running task's changes."""
         if self._snapshot is None:
             return None
-        lookups = self._list_lookups()
+        lookups = self._list_lookups() + [
+            (get_class_namespace(owner), name)
+            for owner, name, _ in self._state.assignments
+            if isinstance(owner, type)
+        ]
         values = [owner.get(name) for owner, name in lookups]
-        values += [item for namespace in self._state.namespaces for item in namespace.values()]
-        return ContentSnapshot(
-            [*self._roots, *values], lookups, self._state.namespaces, self._list_skipped_ids()
-        )
+        return DataSnapshot([*self._roots, *values], lookups, self._list_skipped_ids())
 
     def _list_lookups(self) -> list[Lookup]:
         assignments = self._state.assignments
@@ -200,8 +203,6 @@ class PrivateFunction:
         self._snapshot = StateSnapshot(
             self._roots, self._list_lookups(), state.namespaces, self._list_skipped_ids()
         )
-        functions = (unwrap_function(item) for item in self._snapshot.cached_functions)
-        self.cached_codes = {item.__code__ for item in functions if item is not None}
         for lock in self._snapshot.locks:  # The text says whether a task has left it acquired.
             self._snapshot.add_fingerprint(lock.__repr__)
         for resource, _ in state.resources:

@@ -2,11 +2,15 @@
 
 import functools
 import gc
+import logging
+import sys
 import weakref
 from collections.abc import Callable
 from typing import Any
 
+from caravel.serialization.context.option_table import FIGURE_MODULE_NAME, cached_figures
 from caravel.serialization.generators import find_user_generators
+from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 from caravel.serialization.task_state.cache_aliases import (
     AliasReplacer,
     MissingSuccessorError,
@@ -26,6 +30,7 @@ class SharedCache:
     ) -> None:
         """`take_snapshot` records the present state of the newest load, once that is complete."""
         self._take_snapshot = weakref.WeakMethod(take_snapshot)  # Its owner holds this cache.
+        self._reference = weakref.ref(self)
         self._function: Callable[..., Any] = len
         self._target: Any = functools.partial(self._function)
         self._monitor = self._function  # The target may drop it during its call.
@@ -33,17 +38,21 @@ class SharedCache:
         self._is_bounded = parameters["maxsize"] is not None
         self._monitored_count = 0
         self._has_effects = False  # Whether a call has changed the state.
+        self._is_repeatable = (
+            True  # False once a call has added a handler, which outlasts its task.
+        )
         self._reset_search()
 
     def _reset_search(self) -> None:
         self._replacer = AliasReplacer()
         self._call_count: int | None = None  # At the last search.
+        self._miss_count = 0  # At the last search.
         self._has_alias_results = False
 
     def attach_function(self, function: Callable[..., Any]) -> Any:
         """Return the cached function. It now calls `function`, which is of the newest load."""
         self._function = function
-        self._monitor = functools.partial(_call_with_monitor, weakref.ref(self), function)
+        self._monitor = functools.partial(_call_with_monitor, self._reference, function)
         self._select_target()
         get_parameters = self.cached_function.cache_parameters
         vars(self.cached_function).clear()
@@ -52,14 +61,14 @@ class SharedCache:
 
     def discard_results_with_effects(self) -> None:
         """Each task starts from the initial state, and a hit would not repeat the changes."""
-        if self._has_effects:
+        if self._has_effects and self._is_repeatable:
             self._clear_cache()
 
     def _set_target(self, function: Callable[..., Any]) -> None:
         self._target.__setstate__((function, (), {}, {"__wrapped__": self._function}))
 
     def _select_target(self) -> None:
-        is_monitored = self._monitored_count < _MONITORED_MISS_COUNT and not self._has_effects
+        is_monitored = self._monitored_count < _MONITORED_MISS_COUNT
         self._set_target(self._monitor if is_monitored else self._function)
 
     def call_and_compare(self, /, *args: Any, **kwargs: Any) -> Any:
@@ -67,9 +76,13 @@ class SharedCache:
         self._monitored_count += 1
         try:
             take_snapshot = self._take_snapshot()
-            snapshot = take_snapshot() if take_snapshot else None
+            snapshot = take_snapshot() if take_snapshot and not self._has_effects else None
+            handlers, figures = _collect_handlers(), _collect_figures()
             result = self._function(*args, **kwargs)
             self._has_effects |= snapshot is not None and not snapshot.is_current()
+            self._is_repeatable &= _collect_handlers() <= handlers
+            if not (self._has_effects and self._is_repeatable):
+                cached_figures.update(dict.fromkeys(_collect_figures() - figures, self._reference))
             return result
         finally:
             self._select_target()
@@ -105,12 +118,13 @@ class SharedCache:
         is_listed = is_small or self._has_alias_results or new_count < 0
         entries = list_cache_entries(function, None if is_listed else new_count)
         results = [result for _, _, result in entries]
-        new_results = self._replacer.replace_aliases(results, successors)
+        has_misses = info.misses != self._miss_count
+        new_results = self._replacer.replace_aliases(results, successors, has_misses)
         if any(old is not new for old, new in zip(results, new_results, strict=True)):
             self._has_alias_results = True
             replacements = dict(zip(map(id, results), new_results, strict=True))
             self._refill_cache(list_cache_entries(function), replacements)
-        self._call_count = self._count_calls()
+        self._call_count, self._miss_count = self._count_calls(), function.cache_info().misses
 
     def _refill_cache(self, entries: list[CacheEntry], replacements: dict[int, object]) -> None:
         self.cached_function.cache_clear()
@@ -120,6 +134,22 @@ class SharedCache:
                 self.cached_function(*args, **kwargs)
         finally:
             self._select_target()
+
+
+def _collect_handlers() -> set[tuple[str, int]]:
+    """Return the logger's name and the `id` of each handler, except for installed packages."""
+    return {
+        (name, id(handler))
+        for name, logger in logging.root.manager.loggerDict.copy().items()
+        for handler in getattr(logger, "handlers", ())
+        if get_module_kind(name.partition(".")[0]) is not ModuleKind.INSTALLED
+    }
+
+
+def _collect_figures() -> set[object]:
+    """Return the managers of pyplot's open figures. Another thread may be importing pyplot."""
+    registry = getattr(sys.modules.get(FIGURE_MODULE_NAME), "Gcf", None)
+    return set(registry.figs.values()) if registry else set()
 
 
 def _call_with_monitor(

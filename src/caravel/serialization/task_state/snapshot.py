@@ -373,22 +373,6 @@ class StateSnapshot(Comparison):
         return [*referents, function.__closure__]
 
 
-class ContentSnapshot(StateSnapshot):
-    """Compares a library's object by its own pickle, which omits the caches that a read fills."""
-
-    def _add_object(self, value: Any) -> list[Any]:
-        cls: Any = type(value)
-        is_library_class = get_package_name(cls) not in sys.stdlib_module_names and not (
-            _is_user_class(cls) or is_skipped_type(cls) or is_array(value) or callable(value)
-        )
-        if is_library_class and _has_pickling_hooks(cls):
-            monitor = PickleMonitor(value)
-            if monitor.is_picklable:
-                self.add_fingerprint(monitor.compute_fingerprint)
-                return []
-        return super()._add_object(value)
-
-
 def get_instance_dict(value: object) -> dict[str, Any] | None:
     """Return the `__dict__` of `value`, without calling its hooks."""
     cls: type = type(value)

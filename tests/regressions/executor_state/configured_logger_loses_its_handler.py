@@ -1,0 +1,30 @@
+"""N441: A logger keeps a task's `is_configured` attribute but loses its handler, so later tasks write no records."""
+
+import logging
+from pathlib import Path
+
+from _support import IS_CONTROL, TIMEOUT_S, call_directly, exit_with_comparison, start_cluster
+
+import caravel
+
+
+def get_logger():
+    logger = logging.getLogger("audit")
+    if not (logger.handlers if IS_CONTROL else getattr(logger, "is_configured", False)):
+        logger.addHandler(logging.FileHandler("audit.log"))
+        logger.is_configured = True
+    return logger
+
+
+def record_tile(index):
+    get_logger().warning("tile %d", index)
+
+
+with start_cluster() as client:
+    for index in range(4):
+        call_directly(record_tile, index)
+    expected = sorted(Path("audit.log").read_text().splitlines())
+    Path("audit.log").unlink()
+    client.submit(caravel.task(record_tile).map(range(4))).result(timeout=TIMEOUT_S)
+    got = sorted(Path("audit.log").read_text().splitlines())
+exit_with_comparison(expected, got)
