@@ -24,8 +24,12 @@ A model found these while it fixed N269:
 - A loader that changed a global and returned it in a dict gave later tasks the unchanged global. The first fix of N269 had caused that.
 
 `SharedCache` now compares the state around each of its first eight misses in a run. If a call has changed it, the cache is cleared before
-each task. Objects of libraries are compared by their pickles, so that the caches which a read of a dataframe fills do not count.
+each task. It compared library objects by their pickles, which caused N440 and N450, and now skips them.
 `cached_loader_changes_the_state` is the test. A function whose first effect is in a later miss is not detected, since a snapshot for every
 miss would make a memoized function quadratic. That is still open, and the case N54_late_effect shows it.
 
 The cost is up to eight snapshots per cached function, run and executor. A loader that changes a global, even a counter, runs for each task.
+
+Narrowing these fixes (N440, N442, N445) reopened three forms that 0.4.0 has too. Later tasks lack a cached function's change to a library's object that
+it does not return (N54_library_effect), and its changes to globals if it also adds a log handler. A global inside a `partial`, a set, a view or a native object
+of a result misses the changes of later tasks (N54_kept_object).

@@ -12,12 +12,15 @@
 ## The remaining forms
 
 - `LiveState` restores the `__bases__` of the user's classes before each task, and after `run_sequential`.
-- An executor wraps `ABCMeta.register` and the methods and assignments that change a logger. It undoes the calls of the user's code before
-  the next task. Calls of a library, an import, a setup function or a cached function stay, since nothing would repeat them.
-- Comparing all loggers was rejected: it cannot tell a task's handler from that of a library which the task imports.
+- An executor wrapped `ABCMeta.register` and the methods that change a logger, and undid the calls of the user's code before the next task.
+  That lost log records (N441) and was removed. Comparing all loggers was rejected earlier: it cannot tell a task's handler from a library's.
 
-The tests are the case N69 of `partly_fixed_context_differs.py`, and `registrations_of_earlier_tasks` in `tests/programs/task_state.txt`.
-After a task has registered a class, the executor clears the cache of every abstract class. That cost was not measured.
+The test of the first is `bases_and_search_path_of_earlier_tasks` in `tests/programs/task_state.txt`.
+
+## Given up
+
+A task's changes to named loggers and its `ABC.register` calls reach later tasks. The attempt above broke each program that guards such a call with
+state that outlasts the task, such as an attribute of the logger or of a cached object. The case N69 of `partly_fixed_context_differs.py` is an expected failure.
 
 ## A related failure
 
