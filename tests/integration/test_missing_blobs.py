@@ -19,7 +19,7 @@ def test_run_with_missing_literals_does_not_block_another_user(monkeypatch):
 
     with (
         caravel.LocalCluster(workers=1, slots=8, replicas=1) as cluster,
-        cluster.connect("ada") as faulty_client,
+        cluster.connect() as faulty_client,  # An ordinary user needs a token for each blob.
         cluster.connect("bob") as other_client,
     ):
         with monkeypatch.context() as patches:

@@ -134,7 +134,7 @@ def build_unsafe_values(path):
     }
 
 
-@pytest.mark.parametrize("name", build_unsafe_values(pathlib.Path()))
+@pytest.mark.parametrize("name", list(build_unsafe_values(pathlib.Path())))
 def test_other_values_are_refused(name, tmp_path):
     data = serialize_reduction(build_unsafe_values(tmp_path / "marker")[name])
     with pytest.raises(RestrictedValueError):

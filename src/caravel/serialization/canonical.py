@@ -80,9 +80,10 @@ class _LargeCollection:
         cls, items = self.collection_type, self.items
         # A mutable collection exists before its items load, because they may refer to it.
         if cls is dict:
+            items = items.copy()  # Another thread may change it while the keys are encoded.
             columns = encoder.encode_column([*items]), encoder.encode_column([*items.values()])
             return dict, (), columns, None, None, load_dict_items
-        column = encoder.encode_column(items)
+        column = encoder.encode_column(items.copy() if type(items) is list else items)
         if cls is list or cls is set:
             return cls, (), column, None, None, list.extend if cls is list else set.update
         return cls, (column,)

@@ -1,5 +1,6 @@
 # known-issue: K63
 # requires: root
+# marks: intermittent
 """K63: under Landlock, a task's `chmod` lets another account open `cluster.toml` for a moment.
 
 The nodes run without CAP_SYS_ADMIN, so they use Landlock. A process of the account `nobody` polls
