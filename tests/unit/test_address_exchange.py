@@ -50,5 +50,16 @@ def test_entry_stays_while_its_leader_confirms_it(deliver_reports):
     assert deliver_reports([(0, 2), (0, 4)], *reports) == []
 
 
+def test_confirming_report_logs_its_higher_version(deliver_reports):
+    entries = deliver_reports([(1, 2), (1, 0)], AddressReport(1, ["known:1"], (1, 5)))
+    assert entries == [SetShardAddresses(1, ["known:1"], (1, 5))]
+
+
+def test_moved_shard_replaces_an_entry_that_its_old_machines_confirm(deliver_reports):
+    reports = AddressReport(1, ["known:1"], (0, 4)), AddressReport(1, ["other:1"], (1, 5))
+    entries = deliver_reports([(1, 2), (1, 4)], *reports)
+    assert entries == [SetShardAddresses(1, ["other:1"], (1, 5))]
+
+
 def test_report_adds_no_shard(deliver_reports):
     assert deliver_reports([(0, 2), (0, 4)], AddressReport(2, ["other:1"], (0, 1))) == []

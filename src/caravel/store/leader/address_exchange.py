@@ -1,5 +1,6 @@
 """Corrects this shard's entries of the shard map, which may come from an outdated cluster file."""
 
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -9,7 +10,7 @@ from caravel.protocol.leader_messages import Acknowledgement, AddressReport
 from caravel.protocol.shard_map import ShardMap
 
 REPORT_INTERVAL_S = 1.0
-# An entry stays for this long after a leader has confirmed it.
+# An entry stays for this long after a leader has confirmed it, unless its shard has moved since.
 CONFIRMATION_LIFETIME_S = 3 * REPORT_INTERVAL_S
 # `caravel shard add` reaches shard 0 just after the new shard.
 MAX_OMISSION_COUNT = 2
@@ -33,7 +34,9 @@ class AddressExchange:
         self._broadcast_report = broadcast_report
         self._log_entry = log_entry
         self._next_report_time = start_time = time.monotonic()
-        self._confirmation_times: dict[int, float] = defaultdict(lambda: start_time)
+        # By shard index: the time and the `address_version` of the last confirming report.
+        self._confirmations: dict[int, tuple[float, float]]
+        self._confirmations = defaultdict(lambda: (start_time, math.inf))
         self._omission_count = 0  # Consecutive replies of shard 0 whose map lacked this shard.
 
     def send_due_report(self) -> None:
@@ -49,9 +52,13 @@ class AddressExchange:
         index, shard_map, now = report.shard_index, self._build_shard_map(), time.monotonic()
         if max(index, self._shard_index) >= len(shard_map.shards):
             return
+        confirmed_at, confirmed_version = self._confirmations[index]
         if report.addresses == shard_map.shards[index]:
-            self._confirmation_times[index] = now
-        if now < self._confirmation_times[index] + CONFIRMATION_LIFETIME_S:
+            # A higher version is still logged, since it supersedes the reports of old machines.
+            self._confirmations[index] = now, report.version[0]
+        elif (
+            now < confirmed_at + CONFIRMATION_LIFETIME_S and report.version[0] <= confirmed_version
+        ):
             return
         known_version = shard_map.versions[index]
         # A move raises `address_version` in every node's file. A copy raises only its own.
