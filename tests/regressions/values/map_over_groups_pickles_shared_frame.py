@@ -1,0 +1,42 @@
+# known-issue: N466
+# marks: slow intermittent
+"""`map` over the groups of a dataframe with list cells pickles the shared frame for each call.
+
+The control passes the frame in the same way, but its groups hold none of the frame's lists.
+"""
+
+import time
+
+import pandas as pd
+from _support import IS_CONTROL, start_cluster
+
+import caravel
+
+ROW_COUNT = 20_000
+MAX_RATIO = 5
+
+
+@caravel.task
+def compute_share(group, fields):
+    return len(group) / len(fields)
+
+
+def create_frame():
+    return pd.DataFrame({"id": range(ROW_COUNT), "tags": [[x, "wheat"] for x in range(ROW_COUNT)]})
+
+
+def measure_map(source):
+    groups = [group for _, group in source.groupby(source.id // 100)]
+    start_time = time.process_time()
+    nodes = compute_share.map(groups, fields=fields)
+    duration = time.process_time() - start_time
+    assert client.submit(nodes).result(timeout=120) == [100 / ROW_COUNT] * len(groups)
+    return duration
+
+
+fields = create_frame()
+with start_cluster() as client:
+    baseline = measure_map(create_frame())
+    duration = measure_map(create_frame() if IS_CONTROL else fields)
+print(f"expected at most {MAX_RATIO} times {baseline:.2f} s for map, got {duration:.2f} s")
+raise SystemExit(duration > MAX_RATIO * baseline)
