@@ -22,3 +22,9 @@ instances took 5 to 25% more CPU time after that. Those objects have new output 
 
 **Limits.** Native code, a child process and a remote file system raise no audit event. A library's class with its own pickling
 methods is trusted to handle copies.
+
+## Still open
+
+A finalizer that also writes, and an object whose `__slots__` lack `__weakref__`, can delete the original's files. Guarding them lost rows
+([N403](bug-N403-copy-finalizer-cannot-rewrite-file.md)) and blocked unrelated objects ([N410](bug-N410-new-object-inherits-deletion-guard.md)).
+`test_copy_that_writes_or_has_slots_deletes_nothing` is the expected failure.

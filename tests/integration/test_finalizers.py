@@ -94,3 +94,21 @@ def test_finalizers_still_write_and_remove_their_own_files(run_graph, tmp_path):
 
     run_graph(add_row.bind(BufferedLog(tmp_path)))
     assert [(path.name, path.read_text()) for path in tmp_path.iterdir()] == [("rows", "row")]
+
+
+class SlottedWorkspace:
+    __slots__ = ("name",)
+    __init__, __del__ = Workspace.__init__, Workspace.__del__
+
+
+class LoggingWorkspace(Workspace):
+    def __del__(self):
+        pathlib.Path(f"{self.name}.log").write_text("removed")
+        shutil.rmtree(self.name, ignore_errors=True)
+
+
+@pytest.mark.xfail(strict=True, reason="N208: these finalizers are not guarded")
+@pytest.mark.parametrize("cls", [SlottedWorkspace, LoggingWorkspace])
+def test_copy_that_writes_or_has_slots_deletes_nothing(tmp_path, cls):
+    workspace = cls(tmp_path)
+    assert caravel.run_sequential(check_workspace.bind(workspace, check_workspace.bind(workspace)))
