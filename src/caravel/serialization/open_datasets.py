@@ -35,7 +35,8 @@ class FileIdentity(NamedTuple):
         if os.stat(path).st_ino != self.inode and _read_identity(path)[1:] != self[1:]:
             raise OSError(
                 f"{path=} is not the file that was open when the dataset was sent; it has been "
-                "replaced, or this machine has another file there"
+                "replaced, or this machine has another file there; load the data before you send "
+                "or return it"
             )
 
 
@@ -174,7 +175,10 @@ def _may_have_had_name(
     if os.path.dirname(other_path) != os.path.dirname(real_path):
         return False
     stem, extension = os.path.splitext(real_path)
-    is_renamed = other_path.startswith(stem) and other_status.st_ctime > other_status.st_mtime
+    # "day10" and "B8A" are other members of a series than "day1" and "B8", and not their backups.
+    is_in_series = stem[-1].isdigit() and other_path[len(stem) : len(stem) + 1].isalnum()
+    has_backup_name = other_path.startswith(stem) and not is_in_series
+    is_renamed = has_backup_name and other_status.st_ctime > other_status.st_mtime
     was_linked = os.path.islink(path) and other_path.endswith(extension)
     return other_path == real_path or is_renamed or was_linked
 
