@@ -86,12 +86,16 @@ def _commit_files(paths: list[Path], target_path: Path, link_path: Path) -> None
 def _fence_writers(commit_directory: Path, target_path: Path) -> None:
     """A replaced execution must not replace the file of a later execution, task or run.
 
-    Each writer that follows the confirmation finds `commit_directory`, and revokes it.
+    Each writer that follows the confirmation finds `commit_directory`, and revokes it unless it
+    ends first. Of any two concurrent commits, at least one finds the other.
     """
+    other_commits = staged_writes.list_other_commits(commit_directory)
     replaced_directories = staged_writes.list_other_executions(commit_directory.with_suffix(""))
     if needs_confirmation := bool(replaced_directories) or target_path.exists():
         task_hooks.confirm_run()
-    staged_writes.revoke_other_commits(commit_directory, target_path.name)
+    staged_writes.wait_for_commits(commit_directory, other_commits)
+    for directory in other_commits:
+        staged_writes.revoke_commit(directory, target_path.name)
     if not needs_confirmation and target_path.exists():
         task_hooks.confirm_run()
     for directory in replaced_directories:

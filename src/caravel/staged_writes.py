@@ -1,12 +1,13 @@
 """The directories through which writers replace one file, and fence each other out.
 
 A process can be paused between any check and its rename. So each change to the target's directory
-is a rename from or into the writer's *commit directory*, and each writer first removes those of all
-others. A writer that resumes then finds that its renames fail, and must check again.
+is a rename from or into the writer's *commit directory*, and each writer first removes those that
+existed before its own, unless their writers finish in time. A writer that resumes then finds that
+its renames fail, and must check again.
 
     .caravel-HASH/             shared by the target's writers, and removed by the last one
         TASK-RANDOM/           a write directory, which has the new file
-        TASK-RANDOM.RANDOM/    its commit directory
+        TASK-RANDOM.TIME/      its commit directory
 """
 
 import contextlib
@@ -16,6 +17,7 @@ import os
 import secrets
 import shutil
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -23,6 +25,8 @@ from caravel.task_hooks import task_hooks
 
 MAIN_FILE_NAME = "main"  # In a commit directory. Its other files are links or copies.
 _MAX_ATTEMPT_COUNT = 100
+_COMMIT_TIMEOUT_S = 1.0
+_POLL_INTERVAL_PER_COMMIT_S = 0.001
 
 
 @contextlib.contextmanager
@@ -72,14 +76,35 @@ def list_other_executions(directory: Path) -> list[Path]:
 
 
 def create_commit_directory(directory: Path) -> Path:
-    (commit_directory := directory.with_suffix(f".{secrets.token_hex(8)}")).mkdir()
+    suffix = f".{time.time_ns():016x}{secrets.token_hex(4)}"
+    (commit_directory := directory.with_suffix(suffix)).mkdir()
     return commit_directory
 
 
+def list_other_commits(commit_directory: Path) -> list[Path]:
+    paths = commit_directory.parent.iterdir()
+    return [path for path in paths if path.suffix and path != commit_directory]
+
+
+def wait_for_commits(commit_directory: Path, other_directories: list[Path]) -> None:
+    """Return once the older of `other_directories` are gone, or none ends in `_COMMIT_TIMEOUT_S`.
+
+    This only saves revocations. The order by time prevents two writers from waiting for each other.
+    """
+    names = {path.name for path in other_directories if path.suffix < commit_directory.suffix}
+    deadline = time.monotonic() + _COMMIT_TIMEOUT_S
+    while names:
+        if finished_names := names.difference(os.listdir(commit_directory.parent)):
+            names -= finished_names
+            deadline = time.monotonic() + _COMMIT_TIMEOUT_S
+        elif time.monotonic() >= deadline:
+            return
+        time.sleep(len(names) * _POLL_INTERVAL_PER_COMMIT_S)
+
+
 def revoke_other_commits(commit_directory: Path, file_name: str) -> None:
-    for path in commit_directory.parent.iterdir():
-        if path.suffix and path != commit_directory:
-            revoke_commit(path, file_name)
+    for path in list_other_commits(commit_directory):
+        revoke_commit(path, file_name)
 
 
 def revoke_commit(commit_directory: Path, file_name: str) -> None:

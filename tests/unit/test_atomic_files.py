@@ -3,6 +3,7 @@ import itertools
 import os
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -163,6 +164,19 @@ def test_concurrent_writers_of_one_path_all_succeed(tmp_path):
         list(pool.map(functools.partial(write_shapefile, tmp_path / "fields.shp"), texts))
     assert sorted(path.name for path in tmp_path.iterdir()) == ["fields.dbf", "fields.shp"]
     assert len({path.read_text() for path in tmp_path.iterdir()}) == 1
+
+
+def test_concurrent_writers_of_one_path_rarely_repeat_their_confirmation(tmp_path, monkeypatch):
+    def confirm_run():
+        next(confirmation_counter)
+        time.sleep(0.02)
+
+    path, writer_count, confirmation_counter = tmp_path / "fields.shp", 96, itertools.count()
+    write_shapefile(path, "first")
+    monkeypatch.setattr(task_hooks, "confirm_run", confirm_run)
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(functools.partial(write_shapefile, path), map(str, range(writer_count))))
+    assert writer_count <= next(confirmation_counter) < 3 * writer_count
 
 
 @pytest.mark.xfail(strict=True, reason="K84: a lost writer cannot be told from a paused one")
