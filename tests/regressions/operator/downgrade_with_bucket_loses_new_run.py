@@ -54,6 +54,7 @@ with Cluster() as cluster, S3Server(cluster.root / "s3") as server:
         for directory in directories:
             shutil.copytree(directory, cluster.root / "backup" / directory.name)
         start_cluster(cluster, sys.executable)
+        assert list_blob_keys(server), f"no blob is among keys={server.list_keys()}"
         if not IS_CONTROL:
             cluster.run_command("delete", "--older-than", "0s")
             wait_until(lambda: not list_blob_keys(server), 30, "an empty bucket")

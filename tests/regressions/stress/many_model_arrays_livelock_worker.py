@@ -42,9 +42,9 @@ def main():
         time.sleep(3)
         other_run = other_client.submit(caravel.task(abs).bind(-1))
         got = get_outcome(run, timeout_s=300)
-        print("another user's run of one task:", get_outcome(other_run, timeout_s=30))
+        other_outcome = get_outcome(other_run, timeout_s=30)
         print("errors in the node logs:", list_logged_errors(cluster)[:2])
-    exit_with_verdict(sum(range(TASK_COUNT)), got)
+    exit_with_verdict((sum(range(TASK_COUNT)), 1), (got, other_outcome))
 
 
 if __name__ == "__main__":
