@@ -68,6 +68,10 @@ class PromiseChecker:
                 assert awaited and awaited.keys() <= record.assignments.keys(), (
                     "P1: a restore is blocked by no other restore"
                 )
+        for index in record.temporary_indices:
+            output_indices = graph.resolve_indices(workload.output_indices)
+            is_durable = graph.tasks[index].is_checkpoint or index in output_indices
+            assert not is_durable, "P4: a checkpoint or an output of the run is temporary"
         self._temporary_blob_ids[workload.run_id] = {
             record.outputs[index].get_blob_id(workload.run_id) for index in record.temporary_indices
         }
