@@ -18,7 +18,12 @@ from caravel.executor.package_files import (
     map_package_directories,
 )
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.classes import add_copied_classes, add_setup_class, load_classes
+from caravel.serialization.classes import (
+    add_copied_classes,
+    add_setup_class,
+    load_classes,
+    setup_classes,
+)
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.generators import generator_tracker
 from caravel.serialization.modules.locations import SCRIPT_NAMES, shipped_module_names
@@ -31,6 +36,7 @@ from caravel.serialization.modules.stored_environment import (
 )
 from caravel.serialization.task_state.live_state import get_active_state
 from caravel.serialization.task_state.private_function import PrivateFunction
+from caravel.serialization.task_state.setup_classes import record_attributes
 
 
 class _RefusingLoader:
@@ -108,6 +114,8 @@ class Environment:
         setups.record_values(dict(setup.assigned_names))
         for key, token, layout in setup.classes:
             add_setup_class(token, setups.values[key], layout)
+        for cls in setup_classes:  # A task may bind a function that uses them.
+            record_attributes(cls)
 
     def hide_modules(self, unimported_names: list[str]) -> None:
         """The next function has no values for these modules, though a later one may have."""

@@ -32,6 +32,7 @@ from caravel.serialization.task_state.collector import StateCollector
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.references import Root
 from caravel.serialization.task_state.resource_search import find_pickling_error
+from caravel.serialization.task_state.setup_classes import list_changed_names, record_attributes
 from caravel.serialization.task_state.setup_values import SetupValueMonitor, iterate_resources
 
 F = TypeVar("F", bound=Callable[[], object])
@@ -89,6 +90,7 @@ def _call_and_record(
     previous_globals, previous_modules = _read_globals(), set(list_local_modules())
     previous_members = _read_members(capture.collector)
     monitors = [monitor for monitor in setups.monitors.values() if monitor.is_unchanged()]
+    changed_names = {cls: list_changed_names(cls) or [] for cls in setups.list_classes()}
     function()
     for monitor in monitors:  # Executors make the same changes.
         monitor.record_state()
@@ -109,6 +111,10 @@ def _call_and_record(
         if previous_members.get(key, ABSENT) is not value and find_pickling_error(value)
     }
     assigned_names |= dict.fromkeys(_record_values(assigned_names), False)
+    classes = _describe_classes(sorted(assigned_names))
+    values: list[Any] = [setups.values[key] for key, _, _ in classes]
+    for cls in {*changed_names, *values}:
+        record_attributes(cls, changed_names.get(cls, ()))
     setups.code_paths.update(capture.collector.code_paths)
     setups.callback_roots[body] = _list_callback_roots(capture.collector)
     for source in filter(None, map(get_source, module_names)):
@@ -125,7 +131,7 @@ def _call_and_record(
         [item.data for item in capture.literals],
         sorted({*module_names}),
         sorted(assigned_names.items()),
-        _describe_classes(sorted(assigned_names)),
+        classes,
     )
 
 

@@ -40,6 +40,7 @@ _tokens_by_class: weakref.WeakKeyDictionary[type, str] = weakref.WeakKeyDictiona
 _classes_by_token: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
 _copied_classes = weakref.WeakSet[type]()  # Those that an executor has created from definitions.
 _imported_classes = weakref.WeakSet[type]()  # Those that a reader of results has created.
+setup_classes = weakref.WeakSet[type]()  # Those that an executor's setup functions have defined.
 # The copied classes, by the arguments of `copy_class` that are strings.
 _copies = weakref.WeakValueDictionary[tuple[str, str, str], type]()
 class_structures = weakref.WeakKeyDictionary[type, str]()  # See `record_class_structure`.
@@ -156,6 +157,7 @@ def add_setup_class(token: str, cls: object, layout: str) -> None:
         return  # A replay runs in a process that has classes of its own.
     if describe_class_layout(cls) == layout:
         active_classes[token], _tokens_by_class[cls], class_structures[cls] = cls, token, ""
+        setup_classes.add(cls)
 
 
 def copy_class(

@@ -1,4 +1,3 @@
-# known-issue: N446
 """N446: An argument replaces the attributes of a setup function's class in the executor with the client's."""
 
 import os

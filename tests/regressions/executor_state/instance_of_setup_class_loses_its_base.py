@@ -1,4 +1,3 @@
-# known-issue: N449
 """N449: With an instance among the arguments, a setup function's class fails `isinstance` for its own local base."""
 
 from _support import IS_CONTROL, call_directly, exit_with_comparison, run_task, start_cluster

@@ -23,6 +23,7 @@ from caravel.serialization.classes import (
     get_task_class_token,
     is_copied_class,
     is_native_class,
+    setup_classes,
 )
 from caravel.serialization.modules.locations import (
     USER_KINDS,
@@ -32,7 +33,9 @@ from caravel.serialization.modules.locations import (
 )
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE
 from caravel.serialization.task_state.live_state import (
+    ABSENT,
     get_active_state,
+    get_class_namespace,
     remove_other_names,
     resolve_namespace,
 )
@@ -165,7 +168,7 @@ def ignore_state(value: object, state: object) -> None:
 
 
 def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:
-    attributes, names, members, definition, defaults = state
+    attributes, names, members, definition, defaults = state[:5]
     if definition is not None and is_copied_class(cls):
         definition[0](cls, definition[1])
     live_state = get_active_state()
@@ -173,10 +176,14 @@ def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:
         live_state.task_classes[token] = cls
     if (token := get_class_token(cls)) is not None:
         live_state.assign_value(active_classes, token, cls)
-    for name, value in attributes.items():
-        live_state.assign_value(cls, sys.intern(name), value)
-    remove_other_names(cls, names)
-    live_state.guard_names(cls)
+    is_own_class = cls in setup_classes and len(state) > 5  # The last item has the changed names.
+    for name in state[5] if is_own_class else attributes:
+        live_state.assign_value(cls, sys.intern(name), attributes.get(name, ABSENT))
+    if is_own_class:
+        live_state.namespaces.append(get_class_namespace(cls))  # Detects a task's assignment.
+    else:
+        remove_other_names(cls, names)
+        live_state.guard_names(cls)
     live_state.guard_bases(cls)
     for member_name, member_attributes in members.items():
         for name, value in member_attributes.items():

@@ -74,6 +74,7 @@ from caravel.serialization.task_state.resource_search import (
 )
 from caravel.serialization.task_state.resources import UnavailableValue, refuse_resource
 from caravel.serialization.task_state.sentinels import resolve_sentinel
+from caravel.serialization.task_state.setup_classes import list_changed_names
 from caravel.serialization.task_state.snapshot import is_skipped_type
 from caravel.serialization.task_state.state_reducers import (
     Call,
@@ -246,6 +247,8 @@ class StateCollector(GlobalReader):
             arguments = cls.__module__, cls.__qualname__, describe_class_layout(cls)
         resolve_class = copy_class if is_copied else class_state.resolve_module_class
         content = attributes, names, members, definition, defaults
+        if (changed_names := list_changed_names(cls)) is not None:
+            content += (changed_names,)
         self._open_classes.append((cls, []))
         self._started_classes.add(cls)
         state = (
