@@ -63,6 +63,7 @@ POLL_DURATION_S = 0.0015
 # task, the leader instead reads at once for this long, since its successor must not wait.
 PROMPT_READ_DURATION_S = 0.01
 
+_HOLD_REASON = "commits wait for space on the store's disks; free it with `caravel delete`"
 _UNHELD_TYPES = ClientCommand, OperationPart, CollectBlobs
 
 
@@ -90,10 +91,13 @@ class CommandBatcher:
         self._round_interval_s = math.inf  # The minimum over the queued commands.
         self._timer: asyncio.Handle | None = None
 
+    def describe_task_hold(self) -> str | None:
+        return None if self._held_commands is None else _HOLD_REASON
+
     def set_task_hold(self, is_held: bool) -> None:
         """While `is_held`, the commands about tasks and workers wait, and keep their order."""
         if is_held and self._held_commands is None:
-            logger.warning("runs wait for disk space; free it with `caravel delete`")
+            logger.warning(_HOLD_REASON)
             queue = self.queued_commands
             self._held_commands = [item for item in queue if type(item) not in _UNHELD_TYPES]
             queue[:] = [item for item in queue if type(item) in _UNHELD_TYPES]

@@ -74,6 +74,7 @@ class ClientGateway:
         submissions: RunSubmissions,
     ) -> None:
         self.queries = RunQueries(state, raft, workers.registry, workers.running_tasks)
+        self.queries.describe_task_hold = batcher.describe_task_hold
         self._usage = UsageQueries(state, raft, workers.registry, workers.running_tasks)
         self._state = state
         self._raft = raft

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import heapq
 import time
+from collections.abc import Callable
 
 import msgspec
 
@@ -43,6 +44,7 @@ class RunQueries:
         registry: WorkerRegistry,
         running_tasks: RunningTaskReader,
     ) -> None:
+        self.describe_task_hold: Callable[[], str | None] = lambda: None
         self._slot_waits = SlotWaitDetector(registry, running_tasks)
         self._state = state
         self._raft = raft
@@ -156,7 +158,9 @@ class RunQueries:
 
     def _add_stall_reason(self, info: RunInfo) -> RunInfo:
         if run := self._state.table.runs.get(info.id):
-            info.stall_reason = describe_stall(run.record, self._registry)
+            info.stall_reason = self.describe_task_hold() or describe_stall(
+                run.record, self._registry
+            )
             if info.stall_reason is None and run.record.header.pool in self._get_deadlocked_pools():
                 info.stall_reason = DEADLOCK_REASON
         return info
