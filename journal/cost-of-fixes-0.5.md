@@ -6,19 +6,23 @@ Each `bug-*.md` has the cost of its own fix, mostly by reasoning. This is the on
 python -m benchmarks.mix --workers 128 --scale 0.05 --rate 1920 --duration 30 --timeout 40 --seed 3001
 ```
 
-It ran alternately on 0.4.0 (e4673cc) and on a3f70eb, on an otherwise idle machine with 32 cores and no limit on the links. One worker was
+It ran alternately on 0.4.0 (e4673cc) and on 270367e, on a machine with 32 cores that ran nothing else, with no limit on the links. One worker was
 killed every 10 s. A few later fixes are not included. Nothing was tuned.
 
-| | 0.4.0 | a3f70eb |
+| | 0.4.0 | 270367e |
 |---|---|---|
-| Sustained tasks/s, of 2,230 offered | 1,423, 2,164, 2,209 | 2,166, 2,164, 2,200 |
-| CPU seconds of the machine | 909, 659, 636 | 691, 648, 670 |
-| Seconds that its CPUs waited for their host | 167, 89, 21 | 119, 7, 32 |
-| p99 of a commit's round trip, ms | 200, 100, 50 | 100, 50, 50 |
-| p50 from a kill to a task's restart, s | 0.93, 0.20, 0.23 | 0.18, 0.24, 0.18 |
+| Runs that failed or were wrong, of 44 | 0, 0, 0 | 0, 0, 0 |
+| Sustained tasks/s, of 2,230 offered | 1,271, 2,046, 2,237 | 2,065, 2,206, 2,232 |
+| p50 of a run's slowdown | 5.63, 2.02, 1.52 | 2.12, 1.62, 1.45 |
+| Largest slowdown | 20.7, 4.88, 4.53 | 6.49, 5.49, 4.85 |
+| CPU seconds of the machine | 873, 666, 637 | 726, 702, 660 |
+| Client's CPU per task, µs | 92, 78, 71 | 137, 124, 121 |
+| Seconds that its CPUs waited for their host | 198, 150, 2 | 153, 14, 1 |
+| p99 of a commit's round trip, ms | 500, 150, 50 | 100, 100, 50 |
+| p50 from a kill to a task's restart, s | 2.20, 0.26, 0.23 | 0.22, 0.25, 0.19 |
 
-The medians of CPU differ by 1.7%, which is within the range of 0.4.0. The first run of 0.4.0 was on a busy host.
-The recorded output was cut before the runs' slowdowns and their count of correct results, so neither is compared.
+Only the last pair had a quiet host. There the throughput is equal, the machine's CPU time is 3.6% higher and the client's is 70% higher. The medians
+of the machine's CPU time differ by 5.4%, which is within the range of 0.4.0. An earlier measurement of a3f70eb gave 1.7%.
 
 This job passes only plain payloads. It does not show the largest costs: storing the intermediate outputs of unverified types, and the slower `bind`
 after a change of state (about 0.9 ms before, and 1.6 to 2.1 ms now, on a busy machine).

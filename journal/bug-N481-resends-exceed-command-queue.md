@@ -1,4 +1,4 @@
-# Resends above the leader's queue limit closed each new connection
+# N481: Resends above the leader's queue limit closed each new connection
 
 **Found by.** A model developer, with the simulator's `lowered` scenario (seeds 7, 110 and 233). It has not been seen at the real limit of 500,000 commands.
 
