@@ -43,14 +43,17 @@ def main():
         with caravel.connect(cluster.cluster_file) as client:
             (run := client.submit(caravel.task(abs).bind(-7))).wait(30)
             run.delete()  # It starts a snapshot.
-            time.sleep(3)
+            wait_until(lambda: any(directory.glob("snapshots/[0-9]*")), 60, "a snapshot")
             runs = [client.submit(caravel.task(abs).bind(-7)) for _ in range(RUN_COUNT)]
             assert all(run.result(30) == 7 for run in runs)
-            time.sleep(2)
+            wait_until(lambda: count_kept_runs(directory) == RUN_COUNT, 60, "a written history")
         cluster.stop_process("worker")
-        children = psutil.Process(cluster.processes["store-0-0"].pid).children(recursive=True)
-        for process in reversed(children):
-            process.kill()
+        supervisor = psutil.Process(cluster.processes["store-0-0"].pid)
+        supervisor.suspend()  # It would restart the replica.
+        children = supervisor.children(recursive=True)
+        for process in children:
+            with contextlib.suppress(psutil.NoSuchProcess):  # Each exits when the other does.
+                process.kill()
         cluster.stop_process("store-0-0", 9)
         time.sleep(1)
         pattern = "snapshots/*/state.msgpack" if "--snapshot" in sys.argv else "wal.*"
