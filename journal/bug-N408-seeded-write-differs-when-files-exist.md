@@ -14,8 +14,11 @@ Existing files separate the function from its write. That changes the positions 
 
 ## Still open
 
-Separating every such write would make the seeds equal, but would refuse unpicklable partitions also for new files (N401). Seeds
-from Dask's keys have not been tried.
+One attempt separated every such write, whether or not its files exist. This script then passed, but the first `to_csv` of
+`unpicklable_chunk_is_not_written.py csv`, to a new directory, failed with `TypeError` (N401). So it was discarded.
+
+Two others were not built. An idle task after each fused write would give equal positions, but would extend N415 to new files. Numbering
+the separated writes last would also schedule them last. Seeds that do not depend on positions have not been tried.
 
 ## Test
 

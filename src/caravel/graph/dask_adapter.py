@@ -25,6 +25,7 @@ from caravel.graph.dask_editing import (
     map_keys,
     select_ancestors,
 )
+from caravel.graph.dask_locations import cache_array_locations
 from caravel.graph.dask_operands import OperandClassifier, is_writer_operand
 from caravel.graph.dask_partitions import PersistedPartition
 from caravel.graph.dask_runtime import run_steps
@@ -50,6 +51,7 @@ class CompiledDaskGraph(CompiledGraph):
 
 
 @pause_garbage_collection()
+@cache_array_locations()
 def compile_dask_graph(
     dsk: Any,
     keys: Any,
@@ -71,7 +73,7 @@ def compile_dask_graph(
     graph, options_by_key = convert_legacy_graph(annotated_graph), annotated_graph.options_by_key
     output_keys = flatten_keys(keys)
 
-    side_effects, has_client = SideEffects(), arrange_nodes is None
+    side_effects, has_client = SideEffects(allows_writes=False), arrange_nodes is None
 
     def convert_graph(
         source: Graph, steps: ClientSteps | None, reads: UpdatedReads
@@ -95,9 +97,7 @@ def compile_dask_graph(
             if concatenates_in_client:
                 steps = extract_concatenations(dsk, graph, output_keys)
             with contextlib.suppress(LocalStepError):
-                conversion = convert_graph(graph, steps, UpdatedReads())
-                if not side_effects.has_writes:
-                    return conversion
+                return convert_graph(graph, steps, UpdatedReads())
         side_effects = SideEffects()
         editor, classifier = GraphEditor(graph, output_keys), OperandClassifier(tests_pickling)
         editor.inline_calls(lambda x: classifier.get_kind(x) is not None or is_writer_operand(x))

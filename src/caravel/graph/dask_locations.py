@@ -4,9 +4,12 @@ A worker may write only to a location: a directory, which a marker verifies, or 
 Any other storage, such as an archive or memory, may exist in one process only.
 """
 
+import contextlib
+import contextvars
 import os
 import posixpath
 import sys
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 _NETWORK_PROTOCOLS = frozenset(
@@ -88,7 +91,25 @@ def is_zarr_array(value: object) -> bool:
     return is_instance(value, "zarr", "Array")
 
 
+# By the `id` of the array, which each entry holds.
+_array_locations = contextvars.ContextVar[dict[int, tuple[Location | None, object]]]("locations")
+
+
+@contextlib.contextmanager
+def cache_array_locations() -> Iterator[None]:
+    """Resolve each array's links once in the block, instead of several times for each chunk."""
+    token = _array_locations.set({})
+    try:
+        yield
+    finally:
+        _array_locations.reset(token)
+
+
 def locate_array(array: Any) -> Location | None:
     """Each `to_zarr` call opens its own object for an array, possibly by another path."""
-    root = locate_store(array.store) if is_zarr_array(array) else None
-    return root and root.join_path(array.path)
+    if not is_zarr_array(array):
+        return None
+    if id(array) not in (locations := _array_locations.get({})):
+        root = locate_store(array.store)
+        locations[id(array)] = root and root.join_path(array.path), array
+    return locations[id(array)][0]

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from caravel.graph.dask_locations import Location, locate_local_path, locate_store
+from caravel.protocol.identifiers import RunId
 from caravel.task_hooks import task_hooks
 
 
@@ -28,6 +29,8 @@ class _ReadMonitor:
 
     def __init__(self) -> None:
         self.written: WrittenLocations | None = None
+        # A cache of this executor may hold what these runs have read from their written data.
+        self.reading_run_ids: set[RunId] = set()
 
     def check_zarr_read(self, store_path: Any) -> None:
         if (written := self.written) is None or task_hooks.needs_checkpoint:
@@ -48,8 +51,12 @@ _monitor = _ReadMonitor()
 
 
 @contextlib.contextmanager
-def monitor_reads(written: WrittenLocations) -> Iterator[None]:
-    """Have the task's output checkpointed if the block reads one of those locations."""
+def monitor_reads(written: WrittenLocations, run_id: RunId) -> Iterator[None]:
+    """Have the task's output checkpointed if the block reads one of those locations.
+
+    A read by an earlier task of `run_id` in this process also counts, since it may be cached.
+    """
+    task_hooks.needs_checkpoint |= run_id in _monitor.reading_run_ids
     if written.arrays or written.has_unknown_array:
         _wrap_zarr_reads()
     if written.files:
@@ -59,6 +66,8 @@ def monitor_reads(written: WrittenLocations) -> Iterator[None]:
         yield
     finally:
         _monitor.written = None
+        if task_hooks.needs_checkpoint:
+            _monitor.reading_run_ids.add(run_id)
 
 
 def _is_below(location: Location, roots: frozenset[Location]) -> bool:

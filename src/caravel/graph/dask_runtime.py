@@ -41,7 +41,8 @@ def run_steps(steps: list[Step], inputs: list[Any], written: WrittenLocations | 
     """Return the result of the last of `steps`. It is checkpointed if they read from `written`."""
     if running_task.run_id is None:
         return _evaluate_steps(steps, inputs)
-    with warnings.catch_warnings(), monitor_reads(written) if written else contextlib.nullcontext():
+    monitor = monitor_reads(written, running_task.run_id) if written else contextlib.nullcontext()
+    with warnings.catch_warnings(), monitor:
         warnings.showwarning = _log_warning
         return _evaluate_steps(steps, inputs)
 

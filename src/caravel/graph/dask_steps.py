@@ -44,7 +44,7 @@ class SideEffects:
     zarr_writes: ZarrWrites = dataclasses.field(default_factory=ZarrWrites)
     classifier: OperandClassifier = dataclasses.field(default_factory=OperandClassifier)
     markers: DirectoryMarkers = dataclasses.field(default_factory=DirectoryMarkers)
-    has_writes: bool = False
+    allows_writes: bool = True  # If not, a write raises `LocalStepError`.
     has_target_check: bool = False  # A task compares the writes to the targets that tasks open.
     file_systems: dict[int, Any] = dataclasses.field(default_factory=dict)  # Of writers, by `id`.
     # By the `id` of their operands, which each entry holds. The encoder pickles a list only once.
@@ -140,10 +140,11 @@ class StepBuilder:
             write: FileWrite | None = FileWrite(locate_array(values[1]), True)
         else:
             write = find_file_write(function, values)
+        is_write = is_store or write is not None
+        if is_write and not self._side_effects.allows_writes:
+            raise _build_local_step_error(function)
         if write is not None:
             self._add_write(function, write)
-        is_write = is_store or write is not None
-        self._side_effects.has_writes |= is_write
         if (kind := get_kind(function)) is OperandKind.STORE:
             keywords = dict(zip(reversed(keyword_names), reversed(values), strict=False))
             regions = self._record_store(values[1], values[2], keywords)
