@@ -12,8 +12,8 @@ has said that it owns the task. Otherwise the worker kills the executor and drop
 abstract socket that is named after its process group.
 
 The rename has a fence too (`staged_writes.py`). A writer moves its files into a commit directory before it asks, and each change to
-the target's directory is a rename from or into that directory. Every writer removes the commit directories of all others before its
-own rename. So the renames of a writer that was paused after its confirmation fail, and it must ask again.
+the target's directory is a rename from or into that directory. Every writer removes the commit directories that precede its own before its
+rename (N412). So the renames of a writer that was paused after its confirmation fail, and it must ask again.
 
 **Rejected.** Skipping the rename whenever the file is newer than the execution would lose a read-modify-write under the user's
 own lock. A lease needs a bound on pauses, which is what fails here. The first fix confirmed only the run, and left a window before
