@@ -205,10 +205,10 @@ async def open_blob_shard(directory, object_storage=None):
     shard.apply_log()
     try:
         for replica in shard.replicas:
-            await replica.service.wait_until_intact()
-            if object_storage is not None:  # The probe's object must not be among a test's keys.
-                with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError):  # A replica with a refused key is never intact.
+                if object_storage is not None:  # The probe's object must not be among the keys.
                     await replica.service._storage.verify_access()
+                await replica.service.wait_until_intact()
         for replica in shard.replicas:  # Sweeps the epochs of the other replicas' revocations.
             await replica.service.wait_until_complete()
         yield shard

@@ -145,7 +145,9 @@ async def test_wrong_access_key_is_reported_without_the_secret(tmp_path, s3_serv
     async with open_blob_shard(tmp_path, config) as shard:
         with pytest.raises(ClusterUnavailableError, match="object storage failed") as raised:
             await shard.upload_blobs(dict([generate_blob(10)]), timeout_s=3)
-    assert "wrong-secret" not in str(raised.value)
+        problem = shard.replicas[0].service.describe_problem()
+    assert "refuses the access key" in problem
+    assert "wrong-secret" not in f"{raised.value} {problem}"
 
 
 def test_credentials_file_may_start_with_a_byte_order_mark(tmp_path):
