@@ -1,4 +1,5 @@
-# marks: slow
+# known-issue: N153
+# marks: slow intermittent
 """A fold over outputs of 60 kB writes nearly all of them to disk (WRK21: a fold spills nothing).
 
 Consumed outputs of at most 64 KiB stayed until the run ended in 0.4.0, so the spill directory

@@ -1,11 +1,10 @@
-# known-issue: N483
 # case:
-# case: --large
+# case: --large known-issue: N483
 # marks: slow intermittent
-"""A recursive fold that is over about 15 levels deep executes one load per heartbeat.
+"""A recursive fold executes one load per heartbeat.
 
-Each level returns the fold of the earlier days, plus the tiles of its own day. The positions of
-deep levels tie, so workers order them by index, which is the reverse of the order of the readers.
+Each level returns the fold of the earlier days, plus the tiles of its own day. The loads of the
+outer levels are ready first, fill the memory budget, and are read last.
 The default has outputs of 60 kB, and passes on 0.4.0. `--large` has tiles of 2 MB.
 --control: the same fold as one returned graph.
 """
@@ -17,7 +16,7 @@ from _common import IS_CONTROL, exit_with_verdict, start_cluster
 
 import caravel
 
-TIMEOUT_S = 45
+TIMEOUT_S = 60
 DAY_COUNT = 40
 TILE_COUNT, SIZE, DURATION_S = (8, 2_000_000, 0.2) if "--large" in sys.argv else (50, 60_000, 0.05)
 

@@ -1,6 +1,5 @@
 """Keeps tasks that load data from running further ahead of their consumers than memory allows."""
 
-import itertools
 from collections.abc import Iterable
 
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MAX_INLINE_OUTPUT_SIZE
@@ -13,7 +12,6 @@ BUDGET_SHARE = 0.4
 MIN_RUN_SHARE = 0.125
 # Of the memory limit. Small outputs up to this total stay until their run ends.
 UNBUDGETED_SHARE = 0.25
-MAX_SAMPLED_OUTPUT_COUNT = 256
 MAX_SPILLED_OUTPUTS_PER_SLOT = 4
 # A slot stays busy with one output in progress and one that waits for its consumer.
 PIPELINED_OUTPUTS_PER_SLOT = 2
@@ -28,8 +26,6 @@ def _measure_earlier_outputs(task: LocalTask) -> int:
     """The outputs of tasks that are later in depth-first order may wait for `task`."""
     run, task_index = task.run, task.spec.task_index
     sizes = run.output_sizes
-    if task.estimate.output_size <= MAX_HEAP_OBJECT_SIZE:  # A budget holds very many of these.
-        sizes = dict(itertools.islice(sizes.items(), MAX_SAMPLED_OUTPUT_COUNT))
     if run.positions:
         position = run.get_position(task_index)
         earlier_sizes = [
@@ -37,14 +33,14 @@ def _measure_earlier_outputs(task: LocalTask) -> int:
         ]
     else:
         earlier_sizes = [size for index, size in sizes.items() if index < task_index]
-    return sum(earlier_sizes) * len(run.output_sizes) // max(len(sizes), 1)
+    return sum(earlier_sizes)
 
 
 class OutputBudget:
     """Counts the outputs that a task has yet to read, and those that admitted tasks will add.
 
     Small outputs count only beyond `UNBUDGETED_SHARE`. A heartbeat then lists them, and from then
-    on the shard announces their consumption.
+    on the shard announces their consumption. Their own tasks never wait.
     """
 
     def __init__(self, slot_count: int, memory_limit: int) -> None:
@@ -63,7 +59,9 @@ class OutputBudget:
         if size <= self._max_uncounted_size or task_index in run.output_sizes:
             return True
         growth_size = size - sum([output.size_per_reader for output in task.spec.inputs])
-        if growth_size > 0 and task_index != run.frontier_index and _is_deferrable(task):
+        # Thousands of deferred small outputs would run one at a time, as the run's frontier.
+        may_wait = size > MAX_HEAP_OBJECT_SIZE and _is_deferrable(task)
+        if growth_size > 0 and task_index != run.frontier_index and may_wait:
             if first_deferred_task and (
                 run.get_position(first_deferred_task.spec.task_index) < run.get_position(task_index)
             ):

@@ -1,0 +1,31 @@
+# N484: A join's loads run one per heartbeat while other workers are busy
+
+## Found by
+
+A model tester. 0.4.0 has it for large outputs, and the fix of N153 extended it to small ones.
+
+## How it showed
+
+With four of five workers busy, 2,000 loads of 60 kB took 70 s on the idle one, against 14 s.
+
+## Cause
+
+A run's required size is divided by all workers of its pool, so one worker's budget is too small. Only the run's frontier task is
+then admitted.
+
+## Fix
+
+That of N483, for small outputs. They take 15 s again.
+
+## Still open
+
+Large outputs still run one per heartbeat. The tester suggests admitting more tasks when slots are free and nothing was released
+since the last heartbeat. That has not been tried.
+
+## Test
+
+`tests/regressions/workers/join_beside_busy_workers_runs_one_task_per_heartbeat.py`. Its case `--large` is an expected failure.
+
+## Cost
+
+See N153.
