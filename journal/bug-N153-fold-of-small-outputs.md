@@ -6,7 +6,7 @@
 
 **Cause.** Outputs up to 64 KiB were neither budgeted nor announced as consumed, so they stayed until their run ended.
 
-**Fix.** Once such outputs fill a quarter of a worker's limit, it counts further ones like large ones, also in batches. Its heartbeat then lists
+**Fix.** Once such outputs fill a quarter of a worker's limit, it tracks further ones, also in batches. Its heartbeat then lists
 them, and the leader announces the consumption of that run's small outputs. Freeing them always would cost a message per task, and would
 remove the copies that spare a recomputation its ancestors.
 

@@ -7,7 +7,7 @@ import threading
 from types import FrameType
 
 _lock = threading.RLock()
-if sys.platform != "win32":
+if hasattr(os, "register_at_fork"):  # Windows has no fork.
     os.register_at_fork(after_in_child=_lock._at_fork_reinit)  # type: ignore[attr-defined]
 
 

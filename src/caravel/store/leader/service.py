@@ -1,10 +1,13 @@
 """One period of leadership: builds the leader's parts and routes effects to them."""
 
 import asyncio
+import contextlib
+import shutil
 import time
 from collections.abc import Callable
 from pathlib import Path
 
+from caravel.protocol.blob_messages import DiskSpace
 from caravel.protocol.leader_messages import AddressReport, LeaderMessage
 from caravel.protocol.limits import KIB
 from caravel.protocol.shard_map import ShardMap
@@ -61,6 +64,9 @@ class LeaderService:
         self.workers.describe_excess = self.admission.describe_excess
         allowances = UploadAllowances(state.table, uses_bucket)
         self.workers.compute_upload_allowance = allowances.compute_allowance
+        with contextlib.suppress(OSError):  # The first measurement waits for a lost replica.
+            disk = shutil.disk_usage(directory)
+            allowances.record_disks([DiskSpace(disk.free, disk.total)])
         self._disks = DiskMonitor(
             directory, shard_index, get_shards, raft.credentials, allowances.record_disks
         )

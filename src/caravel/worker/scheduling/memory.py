@@ -39,8 +39,8 @@ def _measure_earlier_outputs(task: LocalTask) -> int:
 class OutputBudget:
     """Counts the outputs that a task has yet to read, and those that admitted tasks will add.
 
-    Small outputs count only beyond `UNBUDGETED_SHARE`. A heartbeat then lists them, and from then
-    on the shard announces their consumption. Their own tasks never wait.
+    Small ones are tracked only beyond `UNBUDGETED_SHARE`. A heartbeat then lists them, and from
+    then on the shard announces their consumption. Their own tasks never wait.
     """
 
     def __init__(self, slot_count: int, memory_limit: int) -> None:
@@ -74,8 +74,9 @@ class OutputBudget:
     def set_output_size(self, run: LocalRun, task_index: int, size: int) -> None:
         change = -run.output_sizes.pop(task_index, 0)
         if size > self._max_uncounted_size:
-            run.output_sizes[task_index] = size
-            change += size
+            counted_size = size if size > MAX_HEAP_OBJECT_SIZE else 0  # A heartbeat still lists it.
+            run.output_sizes[task_index] = counted_size
+            change += counted_size
         elif size > MAX_INLINE_OUTPUT_SIZE:
             self._add_unbudgeted_size(run, size)
         run.stored_size += change
