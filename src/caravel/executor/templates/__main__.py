@@ -12,6 +12,7 @@ import sys
 
 from caravel.executor.cpu_priority import EXECUTOR_NICENESS, lower_cpu_priority
 from caravel.executor.secret_exposure import get_secret_exposure
+from caravel.executor.templates.asyncio_import import AsyncioImporter
 from caravel.executor.templates.contiguous_heap import (
     call_with_contiguous_heap,
     restore_arena_allocator,
@@ -24,6 +25,7 @@ def _become_root_template(listener: socket.socket, connection: socket.socket) ->
     from caravel.executor.templates.template import run_root_template
 
     importlib.import_module("caravel.graph.nodes")  # Shipped modules use `caravel.task`.
+    sys.meta_path.insert(0, AsyncioImporter())
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()
     run_root_template(listener, connection)
