@@ -12,10 +12,15 @@ A tensor with a gradient or a `grad_fn`, a sparse one and a `uint16` one were re
 
 Their builders are not listed. That of a gradient also registers hooks, so it needs a guard.
 
-## Still open
+## Fix
 
-No fix has been tried. The error names the owner, and `detach()` avoids the common form.
+The builder of `uint16` and the layouts are listed. `restricted/torch_guards.py` lets a pickle set a tensor's gradient, and no hook but
+Caravel's own `refuse_gradient`. It builds a sparse tensor with `check_invariants=True`, which PyTorch's builder turns off.
 
 ## Test
 
-`tests/regressions/guards/shared_tensor_is_refused.py`, an expected failure.
+`tests/regressions/guards/shared_tensor_is_refused.py`, `build_torch_values` and `test_tensor_gets_no_hook_or_invalid_index`.
+
+## Cost
+
+One pass over the indices of an untrusted user's sparse tensor. Not measured.

@@ -119,6 +119,22 @@ def test_data_of_another_user_loads(ada, reader, tmp_path):
     assert (reusing_run.result(60), reusing_run.get_info().reused_count) == (total, 1)
 
 
+def test_file_handle_of_a_loaded_dataset_reaches_no_task(ada, client, tmp_path):
+    xr, _ = pytest.importorskip("xarray"), pytest.importorskip("netCDF4")
+    xr.Dataset({"a": ("x", [1, 2])}).to_netcdf(path := tmp_path / "a.nc")
+    node = caravel.task(lambda path: xr.open_dataset(path).load()).bind(path)
+    run = client.get_run(submit_and_wait(ada, node, tmp_path / "marker"))
+    assert run.result()["a"].values.tolist() == [1, 2]
+    count_items = caravel.task(len)
+    for read_value in (
+        lambda: client.submit(count_items.bind(run.get_output())),
+        lambda: caravel.run_sequential(count_items.bind(run.get_output())),
+    ):
+        with pytest.raises(caravel.SerializationError, match=REFUSAL):
+            read_value()
+    assert client.submit(count_items.bind(run.result())).result(60) == 1
+
+
 def test_result_shape_runs_no_code(ada, reader, tmp_path):
     path = tmp_path / "marker"
     run = reader.get_run(submit_and_wait(ada, {Marker(path): build_data.bind(1)}, path))

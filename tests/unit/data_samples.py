@@ -127,7 +127,13 @@ def build_cftime_values():
 def build_scipy_values():
     sparse = pytest.importorskip("scipy.sparse")
     classes = sparse.csr_matrix, sparse.csc_array, sparse.coo_array, sparse.lil_matrix
-    return [cls([[1, 0], [0, 2]]) for cls in classes]
+    return [cls([[1, 0], [0, 2]]) for cls in (*classes, sparse.dok_array, sparse.dok_matrix)]
+
+
+def build_dateutil_values():
+    tz = pytest.importorskip("dateutil.tz")
+    zones = tz.tzlocal(), tz.tzutc(), tz.tzoffset("a", 60), tz.gettz("Europe/Paris")
+    return [datetime.datetime(2024, 7, 1, tzinfo=zone) for zone in zones]
 
 
 def build_geometry_values():
@@ -159,15 +165,22 @@ def build_polars_values():
 
 def build_image_values():
     image_module = pytest.importorskip("PIL.Image")
-    image_module.new("RGB", (2, 2)).save(file := io.BytesIO(), "PNG")
-    return [image_module.open(file).copy()]
+    images = []
+    for image_format in "BMP", "GIF", "JPEG", "PNG", "PPM", "TIFF", "WEBP":
+        image_module.new("RGB", (2, 2), "red").save(file := io.BytesIO(), image_format, dpi=(9, 9))
+        images.append(image_module.open(file))
+    return [images[0].copy(), images[:1] * 2, *images]
 
 
 def build_torch_values():
     torch = pytest.importorskip("torch")
     tensor = torch.arange(6.0)
     layer = torch.nn.Linear(2, 2)
-    return [tensor, [tensor, tensor[1:]], tensor.shape, layer.state_dict(), layer.weight]
+    (prediction := layer(torch.ones(2))).sum().backward()
+    return [
+        *(tensor, [tensor, tensor[1:]], tensor.shape, layer.state_dict(), layer.weight, prediction),
+        *(tensor.to(torch.uint16), torch.eye(2).to_sparse(), torch.eye(2).to_sparse_csr()),
+    ]
 
 
 SAMPLE_BUILDERS = [value for name, value in dict(globals()).items() if name.startswith("build_")]

@@ -25,8 +25,10 @@ from caravel.serialization.exceptions import PortableException
 from caravel.serialization.identity.pickles import PickleHasher
 from caravel.serialization.instances import create_object, fill_object, set_raw_attributes
 from caravel.serialization.reducers import _create_code
+from caravel.serialization.restricted.file_handles import load_without_file_handles
 from caravel.serialization.restricted.loader import load_restricted_value
 from caravel.serialization.restricted.placeholders import RestrictedValueError
+from caravel.serialization.tensors import set_autograd_state
 from caravel.serialization.values import deserialize_value, serialize_value
 from tests.unit.data_samples import SAMPLE_BUILDERS
 
@@ -170,3 +172,74 @@ def test_new_process_loads_every_sample(tmp_path):
     )
     output = subprocess.check_output([sys.executable, "-c", script, tmp_path / "value"])
     assert int(output) == len(values)
+
+
+def test_image_or_time_zone_opens_no_file(tmp_path):
+    image_class = pytest.importorskip("PIL.PngImagePlugin").PngImageFile
+    path = str(tmp_path / "a")
+    for value in (
+        _Call(image_class, (path,)),
+        _Call(create_object, (image_class, (), {"filename": path, "tile": [1]})),
+        _Call(pytest.importorskip("dateutil.tz").tzfile, (path, "a")),
+    ):
+        with pytest.raises(RestrictedValueError):
+            load_restricted_value(serialize_reduction(value))
+
+
+def test_tensor_gets_no_hook_or_invalid_index():
+    torch = pytest.importorskip("torch")
+    (tensor := torch.ones(1, requires_grad=True)).register_hook(str)
+    change = _Call(set_autograd_state, (uuid.UUID, (None, [], [])))
+    for data in serialize(tensor), serialize_reduction(change):
+        with pytest.raises(RestrictedValueError):
+            load_restricted_value(data)
+    invalid_tensor = torch.sparse_coo_tensor([[9]], [1.0], (2,), check_invariants=False)
+    with pytest.raises(RuntimeError, match="inconsistent"):
+        load_restricted_value(serialize(invalid_tensor))
+
+
+@pytest.fixture(params=["netcdf4", "h5netcdf", "scipy", "zarr", "rasterio", "several files"])
+def opened_dataset(request, tmp_path):
+    xr, _ = pytest.importorskip("xarray"), pytest.importorskip("rioxarray")
+    dataset = xr.DataArray(np.eye(2), {"y": [2.0, 1], "x": [1.0, 2]}).to_dataset(name="a")
+    path, engine = tmp_path / "data", request.param.replace("several files", "netcdf4")
+    if engine not in xr.backends.list_engines():
+        pytest.skip(f"{engine=} is not installed")
+    if engine == "rasterio":
+        dataset.rio.to_raster(path, driver="GTiff")
+        value = sys.modules["rioxarray"].open_rasterio(path)
+    else:
+        dataset.to_zarr(path) if engine == "zarr" else dataset.to_netcdf(path, engine=engine)
+        open_dataset = xr.open_dataset if engine == request.param else xr.open_mfdataset
+        value = open_dataset(str(path), engine=engine)
+    with value:
+        yield value
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_only_a_loaded_dataset_loses_its_file_handle(opened_dataset):
+    with pytest.raises(RestrictedValueError):
+        load_without_file_handles(serialize(opened_dataset))
+    data = serialize([opened_dataset.load(), opened_dataset.isel(x=0), opened_dataset + 1])
+    for value, expected in zip(
+        load_without_file_handles(data), deserialize_value(data), strict=True
+    ):
+        assert value.identical(expected)
+        assert value._close is getattr(value.rio, "_manager", None) is None
+        load_restricted_value(serialize(value))
+    with pytest.raises(RestrictedValueError):  # An executor would create the handle.
+        load_restricted_value(data)
+    with pytest.raises(RestrictedValueError):
+        load_without_file_handles(serialize([opened_dataset, opened_dataset._close]))
+
+
+@pytest.mark.parametrize("name", list(build_unsafe_values(pathlib.Path())))
+def test_only_file_handles_are_omitted(name, tmp_path):
+    value = build_unsafe_values(tmp_path / "marker")[name]
+    dataset = pytest.importorskip("xarray").Dataset()
+    dataset.set_close(_Call(pathlib.Path.touch, (tmp_path / "marker",)))
+    assert load_without_file_handles(serialize(dataset))._close is None
+    for item in value, _Call(list, (), 1, None, None, setattr):
+        with pytest.raises(RestrictedValueError):
+            load_without_file_handles(serialize_reduction([dataset, item]))
+    assert not (tmp_path / "marker").exists()

@@ -95,8 +95,7 @@ def _download_safe_output(
 ) -> bytes:
     """Its caller loads the data without restrictions."""
     data = _download_output(router, output)
-    if not loader.is_trusted:
-        loader.load_value(data)
+    loader.check_value(data)
     return data
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from msgspec.structs import replace
@@ -47,10 +47,20 @@ class ValueLoader:
 
         if self.is_trusted:
             return deserialize_value(data)
+        from caravel.serialization.restricted.file_handles import load_without_file_handles
+
+        return self._load_untrusted_value(load_without_file_handles, data)
+
+    def check_value(self, data: bytes | memoryview) -> None:
+        """Raise unless an ordinary load of `data`, such as an executor's, is safe."""
         from caravel.serialization.restricted.loader import load_restricted_value
 
+        if not self.is_trusted:
+            self._load_untrusted_value(load_restricted_value, data)
+
+    def _load_untrusted_value(self, load: Callable[[Any], Any], data: bytes | memoryview) -> Any:
         try:
-            return load_restricted_value(data)
+            return load(data)
         except ImportError:
             raise
         except Exception as error:
@@ -106,7 +116,7 @@ async def check_imported_outputs(
 
     def check_values(values: Iterable[bytes | memoryview]) -> None:
         for data in values:
-            loader.load_value(data)
+            loader.check_value(data)
 
     await asyncio.to_thread(check_values, inline_values)
     async with router.interrupt_on_deletion(info.id):

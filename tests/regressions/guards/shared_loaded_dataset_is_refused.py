@@ -1,7 +1,7 @@
 # case: zarr
-# case: netcdf known-issue: N371
-# case: raster known-issue: N371
-# case: others known-issue: N371
+# case: netcdf
+# case: raster
+# case: others
 # marks: slow
 """Another user cannot read a shared xarray value that came from a file, although it is in memory.
 

@@ -1,4 +1,3 @@
-# known-issue: N379
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
 """Another user cannot read a shared tensor that has a gradient or `grad_fn`, is uint16 or sparse.

@@ -46,18 +46,18 @@ _DATA_NAMES = {
     "caravel": "build_arrow_buffer build_masked_array build_memory_view build_read_only_view "
     "build_record_array build_scalar build_tensor_storage load_dates load_datetimes load_dicts "
     "load_geometry load_interleaved load_linked_column load_nan load_rows load_scalars "
-    "load_storage wrap_storage",
+    "load_storage refuse_gradient wrap_storage",
     "affine": "Affine",
     "cftime": "_create_datetime",
     "cloudpickle": "_make_dict_items _make_dict_keys _make_dict_values",
-    "dateutil": "relativedelta tzlocal tzoffset tzutc",
+    "dateutil": "_ttinfo relativedelta tzlocal tzoffset tzutc",
     "geopandas": "GeoDataFrame GeoSeries GeometryArray GeometryDtype",
     "numpy": "MaskedConstant _convert_to_stringdtype_kwargs",
     "pandas": "BlockIndex BlockManager BlockPlacement DataFrame IntIndex Interval Period Series "
     "SingleBlockManager Timedelta Timestamp __nat_unpickle __pyx_unpickle_IntervalMixin "
     "__pyx_unpickle_NDArrayBacked _nat_unpickle _new_DatetimeIndex _new_Index _new_IntervalIndex "
     "_new_TimedeltaIndex _timedelta_unpickle _unpickle_block _unpickle_timestamp",
-    "PIL": "Image",
+    "PIL": "IFDRational Image",
     "polars": "DataFrame Series",
     "pyarrow": "_reconstruct_record_batch _reconstruct_table binary chunked_array decimal128 "
     "decimal256 dictionary duration field large_list list_ map_ py_buffer scalar schema struct "
@@ -68,9 +68,10 @@ _DATA_NAMES = {
     "rioxarray": "RasterArray RasterDataset",
     "scipy": "",
     "shapely": "_unpickle_linearring from_wkb set_precision",
-    "torch": "Size _rebuild_parameter _rebuild_tensor_v2",
-    "xarray": "DataArray DataTree Dataset Frozen IndexVariable PandasExtensionArray PandasIndex "
-    "PandasIndexingAdapter PandasMultiIndex PandasMultiIndexingAdapter Variable",
+    "torch": "Size _get_layout _rebuild_parameter _rebuild_tensor_v2 _rebuild_tensor_v3",
+    "xarray": "DataArray DataTree Dataset Frozen IndexVariable MemoryCachedArray "
+    "NumpyIndexingAdapter PandasExtensionArray PandasIndex PandasIndexingAdapter PandasMultiIndex "
+    "PandasMultiIndexingAdapter Variable",
     # The `encoding` of a variable from a Zarr store has these.
     "numcodecs": "Blosc GZip LZ4 Zlib Zstd",
     "zarr": "BloscCodec BytesCodec Crc32cCodec GzipCodec VLenUTF8Codec ZstdCodec",
@@ -86,6 +87,8 @@ _DATA_BASE_NAMES = {
     "xarray": "CFTimeIndex",
 }
 _CONSTANT_TYPE_NAMES = {"builtins": "ellipsis", "pandas": "NAType", "torch": "dtype"}
+_IMAGE_FORMATS = "Bmp", "Gif", "Jpeg", "Jpeg2K", "Mpo", "Png", "Ppm", "Tiff", "WebP"
+_IMAGE_CLASS_NAMES = {f"PIL.{name}ImageFile" for name in _IMAGE_FORMATS}
 # A pickle selects no module to import: some, such as a `__main__`, act at their import.
 _IMPORTED_NAMES = {
     *_DATA_NAMES,
@@ -98,6 +101,7 @@ _IMPORTED_NAMES = {
         "scipy.sparse",
     ),
     *(f"caravel.serialization.{x}" for x in ("array_memory", "arrays", "buffer_views")),
+    *(f"PIL.{name}ImagePlugin" for name in _IMAGE_FORMATS),
     "caravel.serialization.exceptions",
     "zarr.codecs",
 }
@@ -191,11 +195,29 @@ def _create_constant(_function: object, _name: Any, _digest: Any, _flag: Any, cl
     return object.__new__(get_instance_class(cls))
 
 
-def _create_time_zone(function: Callable[..., Any], cls: Any, base: Any, state: Any) -> Any:
+def _reconstruct_object(function: Callable[..., Any], cls: Any, base: Any, state: Any) -> Any:
     require_data([state])
-    if base is not datetime.tzinfo:
+    cls = get_instance_class(cls)
+    if not (base is datetime.tzinfo or (base is dict and _has_data_base(cls, "scipy"))):
         refuse_value("copyreg._reconstructor")
-    return function(get_instance_class(cls), base, state)
+    return function(cls, base, state)
+
+
+def _create_file_time_zone(cls: Callable[..., Any], file: Any, name: Any) -> Any:
+    return cls(None, name) if file is None else refuse_value("a time zone that opens a file")
+
+
+def _build_file_time_zone(function: Callable[..., Any], cls: Any, *arguments: Any) -> Any:
+    """dateutil 4 pickles a `tzfile` so."""
+    require_data(arguments)
+    is_valid = isinstance(cls, GuardedGlobal) and cls.name == "dateutil.tzfile"
+    return function(cls.value, *arguments) if is_valid else refuse_value("dateutil._unpickle")
+
+
+def _build_opened_image(cls: Any, state: Any) -> Any:
+    """Its constructor opens a file, and so does its `load` if it has the attribute `tile`."""
+    (image := cls.__new__(cls)).__setstate__(state)
+    return image
 
 
 def _build_exception(function: Callable[..., Any], cls: Any, *arguments: Any) -> Any:
@@ -233,6 +255,11 @@ def _guard_numpy_call(guard_name: str, *options: Any) -> Callable[..., Any]:
     return lambda *arguments: getattr(_import_numpy_guards(), guard_name)(*options, *arguments)
 
 
+def _guard_torch_call(guard_name: str) -> Callable[..., Any]:
+    module_name = "caravel.serialization.restricted.torch_guards"
+    return lambda *arguments: getattr(importlib.import_module(module_name), guard_name)(*arguments)
+
+
 # Each guard is called with the global, and then with the pickle's arguments.
 _GUARDS: dict[str, Callable[..., Any]] = {
     "_operator.getitem": _get_item,
@@ -248,14 +275,17 @@ _GUARDS: dict[str, Callable[..., Any]] = {
     "caravel.load_dict_items": lambda _, *arguments: load_dict_items(*arguments),
     "caravel.resolve_class": _resolve_class,
     "caravel.resolve_global_class": _resolve_class,
+    "caravel.set_autograd_state": _guard_torch_call("set_gradient"),
     "caravel.set_column_state": _set_column_state,
     "caravel.set_raw_attributes": lambda _, *arguments: set_raw_attributes(*arguments),
     "cloudpickle._builtin_type": _get_builtin_type,
+    "dateutil.tzfile": _create_file_time_zone,
     "marshal.loads": _load_marshalled_strings,
     "numpy.dtype": _guard_numpy_call("start_dtype"),
     "numpy.scalar": _guard_numpy_call("build_from_buffer", 0),
     "operator.methodcaller": _create_method_caller,
     "pyarrow._restore_array": _restore_arrow_array,
+    "torch._rebuild_sparse_tensor": _guard_torch_call("build_sparse_tensor"),
 }
 _PLACEHOLDER_GUARDS: dict[str, Callable[..., Any]] = {
     "builtins.getattr": _get_method,
@@ -264,7 +294,8 @@ _PLACEHOLDER_GUARDS: dict[str, Callable[..., Any]] = {
     "caravel.build_transposed_array": _guard_numpy_call("build_transposed_array"),
     "caravel.create_object": _create_object,
     "caravel.load_constant": _create_constant,
-    "copyreg._reconstructor": _create_time_zone,
+    "copyreg._reconstructor": _reconstruct_object,
+    "dateutil._unpickle": _build_file_time_zone,
     "numpy._mareconstruct": _guard_numpy_call("start_masked_array"),
     "numpy._reconstruct": _guard_numpy_call("start_array"),
 }
@@ -295,6 +326,8 @@ def resolve_global(module_name: str, name: str) -> Any:
         if guard := _GUARDS.get(key) or _PLACEHOLDER_GUARDS.get(key):
             call = functools.partial(guard, value)
             return GuardedGlobal(key, value, call, takes_placeholders=key in _PLACEHOLDER_GUARDS)
+        if key in _IMAGE_CLASS_NAMES:
+            return GuardedGlobal(key, value, build=functools.partial(_build_opened_image, value))
         if key in _ARGUMENT_CLASS_NAMES:
             return GuardedGlobal(key, value)
         if name in _DATA_NAMES.get(package_name, "").split() or _has_data_base(value, package_name):

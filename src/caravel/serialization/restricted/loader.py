@@ -50,7 +50,7 @@ class _Handlers(dict[int, _Handler]):
         refuse_value(f"the pickle opcode {opcode:#x}")
 
 
-class _RestrictedUnpickler(pickle._Unpickler):
+class RestrictedUnpickler(pickle._Unpickler):
     """The Python implementation of pickle, since the native one has no hook for each opcode."""
 
     stack: list[Any]
@@ -107,13 +107,20 @@ class _RestrictedUnpickler(pickle._Unpickler):
 
     def create_instance(self) -> None:
         require_data([arguments := self.stack.pop()])
-        cls: Any = get_instance_class(self.stack[-1])
+        if isinstance(item := self.stack[-1], GuardedGlobal) and item.build is not None:
+            self.stack[-1] = value = IncompleteObject(item.name, item.build)
+            self._memo_indices[value] = len(self.memo)
+            return
+        cls: Any = get_instance_class(item)
         self.stack[-1] = value = cls.__new__(cls, *arguments)
+        if cls.__new__ is datetime.tzinfo.__new__:  # It bypasses the caches of dateutil.
+            self._new_objects[id(value)] = value
         self._add_new_object(value)
 
     def _add_new_object(self, value: object) -> None:
         """The constructors of some classes return an instance that other code shares."""
         is_shared = isinstance(value, enum.Enum | datetime.tzinfo)
+        is_shared &= type(value).__name__ != "tzfile"
         if not is_shared and type(value).__name__ != "MaskedConstant":
             self._new_objects[id(value)] = value
 
@@ -143,7 +150,7 @@ class _RestrictedUnpickler(pickle._Unpickler):
                 self._states[id(item)] = item
 
 
-def _build_handlers() -> _Handlers:
+def build_handlers(cls: type[RestrictedUnpickler]) -> _Handlers:
     handlers = _Handlers()
 
     def add_handlers(names: str, before: _Handler | None, after: _Handler | None = None) -> None:
@@ -157,7 +164,7 @@ def _build_handlers() -> _Handlers:
             handlers[opcode] = handle_opcode if len(steps) > 1 else steps[0]
 
     add_handlers(_PLAIN_OPCODE_NAMES, None)
-    add_handlers("TUPLE TUPLE1 TUPLE2 TUPLE3", None, _RestrictedUnpickler.guard_tuple)
+    add_handlers("TUPLE TUPLE1 TUPLE2 TUPLE3", None, cls.guard_tuple)
     add_handlers("FROZENSET", lambda x: require_data(x.stack))
     add_handlers("APPEND", lambda x: x.check_container(x.stack[-2], x.stack[-1:]))
     add_handlers("SETITEM", lambda x: x.check_container(x.stack[-3], x.stack[-2:]))
@@ -165,20 +172,24 @@ def _build_handlers() -> _Handlers:
     add_handlers(
         "ADDITEMS APPENDS SETITEMS", lambda x: x.check_container(x.metastack[-1][-1], x.stack)
     )
-    handlers[pickle.REDUCE[0]] = _RestrictedUnpickler.call_function
-    handlers[pickle.NEWOBJ[0]] = _RestrictedUnpickler.create_instance
-    handlers[pickle.BUILD[0]] = _RestrictedUnpickler.set_state
+    handlers[pickle.REDUCE[0]] = cls.call_function
+    handlers[pickle.NEWOBJ[0]] = cls.create_instance
+    handlers[pickle.BUILD[0]] = cls.set_state
     return handlers
 
 
-_RestrictedUnpickler.dispatch = _build_handlers()
+RestrictedUnpickler.dispatch = build_handlers(RestrictedUnpickler)
 
 
-def load_restricted_value(data: bytes | memoryview, extra_globals: tuple[Any, ...] = ()) -> Any:
+def load_restricted_value(
+    data: bytes | memoryview,
+    extra_globals: tuple[Any, ...] = (),
+    unpickler_class: type[RestrictedUnpickler] = RestrictedUnpickler,
+) -> Any:
     """Like `deserialize_value`, but raise `RestrictedValueError` for anything but data."""
     if (parts := split_value(data)) is None:
         return deserialize_value(data)
     buffers = [bytearray(view) if view.readonly else view for view in parts[1]]
-    value = _RestrictedUnpickler(parts[0], buffers, extra_globals).load()
+    value = unpickler_class(parts[0], buffers, extra_globals).load()
     require_data([value])
     return value

@@ -25,6 +25,7 @@ class GuardedGlobal(Placeholder):
     call: Callable[..., Any] | None = None
     takes_placeholders: bool = False  # If so, `call` must not pass any on.
     has_instances: bool = False  # Whether a pickle may create an empty instance, and fill it.
+    build: Callable[[Any], Any] | None = None  # Or the only way to an instance, from its state.
 
 
 @dataclasses.dataclass(eq=False)

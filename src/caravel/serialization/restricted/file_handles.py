@@ -1,0 +1,121 @@
+"""Loads xarray values without the handles of the files that their data was loaded from.
+
+A handle has an opener and a path of the owner's choice. An ordinary load would create it, so a
+pickle that only this module accepts is not safe for an executor.
+"""
+
+import gc
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+from caravel.serialization.classes import get_package_name
+from caravel.serialization.restricted.loader import (
+    RestrictedUnpickler,
+    build_handlers,
+    load_restricted_value,
+)
+from caravel.serialization.restricted.placeholders import (
+    GuardedTuple,
+    RestrictedValueError,
+    refuse_value,
+)
+
+# By package, the attribute that has a handle. It is None in a value that came from no file.
+_HANDLE_NAMES = {"xarray": "_close", "rioxarray": "_manager"}
+
+
+class _OmittedObject:
+    """Stands for a refused global or call, and for the objects that are built from one."""
+
+    def __init__(self, parts: Any) -> None:
+        self.parts = [parts]
+
+
+class _OmittingUnpickler(RestrictedUnpickler):
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._omitted_objects: list[weakref.ref[_OmittedObject]] = []
+        self._holders: list[object] = []
+
+    def _omit_object(self, parts: Any = None) -> _OmittedObject:
+        self._omitted_objects.append(weakref.ref(value := _OmittedObject(parts)))
+        return value
+
+    def find_class(self, module_name: str, name: str) -> Any:
+        try:
+            return super().find_class(module_name, name)
+        except RestrictedValueError:
+            return self._omit_object()
+
+    def call_function(self) -> None:
+        self._call_or_omit(super().call_function)
+
+    def create_instance(self) -> None:
+        self._call_or_omit(super().create_instance)
+
+    def _call_or_omit(self, handle_opcode: Callable[[], None]) -> None:
+        function, arguments = self.stack[-2:]
+        arguments = arguments.items if isinstance(arguments, GuardedTuple) else arguments
+        parts, stack_size = [function, *arguments], len(self.stack)
+        if _OmittedObject not in map(type, parts):
+            try:
+                return handle_opcode()
+            except RestrictedValueError:
+                pass
+        self.stack[stack_size - 2 :] = [value := self._omit_object(parts)]
+        if arguments and type(arguments[0]) is _OmittedObject:  # The call may set its state.
+            arguments[0].parts.append(value)
+
+    def set_state(self) -> None:
+        if type(target := self.stack[-2]) is _OmittedObject:
+            target.parts.append(self.stack.pop())
+        else:
+            super().set_state()
+
+    def _check_state(self, target: object, state: Any) -> None:
+        super()._check_state(target, state)
+        if get_package_name(type(target)) in _HANDLE_NAMES:
+            self._holders.append(target)
+
+    def load(self) -> Any:
+        """Each omitted object must be part of a handle, and of nothing else in the value."""
+        value = super().load()
+        if self._remove_handles() == len(self._omitted_objects):
+            for table in self.memo, self._states, self._new_objects, self._memo_indices:
+                table.clear()
+            if all(reference() is None for reference in self._omitted_objects):
+                return value
+        refuse_value("an object that is no part of a file handle")
+
+    def _remove_handles(self) -> int:
+        """Return the number of omitted objects in them. This also breaks their reference cycles."""
+        pending_values = []
+        for holder in self._holders:
+            name = _HANDLE_NAMES[get_package_name(type(holder))]
+            if type(handle := getattr(holder, name, None)) is _OmittedObject:
+                pending_values.append(handle)
+                object.__setattr__(holder, name, None)
+        visited_values: dict[int, object] = {}
+        while pending_values:
+            if id(value := pending_values.pop()) not in visited_values:
+                visited_values[id(value)] = value
+                if type(value) is _OmittedObject:
+                    pending_values += vars(value).pop("parts")
+                elif isinstance(value, dict | list | set | tuple | GuardedTuple):
+                    pending_values += gc.get_referents(value)
+        return list(map(type, visited_values.values())).count(_OmittedObject)
+
+
+_OmittingUnpickler.dispatch = build_handlers(_OmittingUnpickler)
+
+
+def load_without_file_handles(data: bytes | memoryview) -> Any:
+    """Like `load_restricted_value`, but an xarray value may have come from a file."""
+    try:
+        return load_restricted_value(data)
+    except RestrictedValueError as error:
+        try:
+            return load_restricted_value(data, unpickler_class=_OmittingUnpickler)
+        except Exception:
+            raise error from None
