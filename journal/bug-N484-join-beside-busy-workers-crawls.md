@@ -15,17 +15,13 @@ then admitted.
 
 ## Fix
 
-That of N483, for small outputs. They take 15 s again.
-
-## Still open
-
-Large outputs still run one per heartbeat. The tester suggests admitting more tasks when slots are free and nothing was released
-since the last heartbeat. That has not been tried.
+That of [N483](bug-N483-recursive-fold-runs-one-task-per-heartbeat.md). The small outputs take 15 s again. 400 loads of 2 MB take 15 s instead of about 125 s,
+and 11 s without the busy workers.
 
 ## Test
 
-`tests/regressions/workers/join_beside_busy_workers_runs_one_task_per_heartbeat.py`. Its case `--large` is an expected failure.
+`tests/regressions/workers/join_beside_busy_workers_runs_one_task_per_heartbeat.py`.
 
 ## Cost
 
-See N153.
+See N153 and N483.

@@ -36,3 +36,25 @@ def test_small_outputs_count_only_beyond_their_share():
     assert list(run.output_sizes) == list(range(33, 40))
     budget.remove_run(run)
     assert not budget.stored_size and not budget.counts_small_outputs
+
+
+def admit_window(budget, run, frontier_index, indices):
+    loads = [build_load(run, index) for index in indices]
+    tasks = budget.admit_frontier_window(build_load(run, frontier_index), loads)
+    return [task.spec.task_index for task in tasks]
+
+
+def test_deferred_frontier_admits_one_task_per_slot():
+    budget, run = OutputBudget(slot_count=4, memory_limit=128 * MIB), LocalRun("run", 0, 0)
+    for index in (0, 1, *range(50, 70)):
+        budget.set_output_size(run, index, 10 * MIB)
+    assert not budget.admit_task(build_load(run, 11))
+    assert admit_window(budget, run, 10, range(11, 20)) == [11, 12, 13]
+    # The unread outputs of that window count against the next one.
+    assert admit_window(budget, run, 9, range(14, 20)) == []
+    assert admit_window(budget, run, 12, range(14, 20)) == [14, 15]
+
+
+def test_window_of_a_frontier_is_limited_in_bytes():
+    budget, run = OutputBudget(slot_count=64, memory_limit=128 * MIB), LocalRun("run", 0, 0)
+    assert admit_window(budget, run, 0, range(1, 100)) == [1, 2, 3, 4, 5, 6]

@@ -1,6 +1,6 @@
 # case:
-# case: --large known-issue: N484
-# marks: slow intermittent
+# case: --large
+# marks: slow
 """A join's loads execute one per heartbeat on an idle worker, while the other workers are busy (WRK21).
 
 The default has outputs of 60 kB, and passes on 0.4.0. `--large` has tiles of 2 MB.

@@ -1,6 +1,6 @@
 # case:
-# case: --large known-issue: N483
-# marks: slow intermittent
+# case: --large
+# marks: slow
 """A recursive fold executes one load per heartbeat.
 
 Each level returns the fold of the earlier days, plus the tiles of its own day. The loads of the

@@ -89,6 +89,8 @@ class Dispatcher:
         for run, tasks in list(state.deferred_tasks.items()):
             if (task := run.tasks.get(run.frontier_index)) and task.state is DEFERRED:
                 state.set_task_state(task, QUEUED)
+                for next_task in state.outputs.admit_frontier_window(task, tasks):
+                    state.set_task_state(next_task, QUEUED)
             for _ in range(state.slot_count):
                 if not tasks or not state.outputs.admit_task(tasks[0]):
                     break

@@ -1,5 +1,6 @@
 """Keeps tasks that load data from running further ahead of their consumers than memory allows."""
 
+import itertools
 from collections.abc import Iterable
 
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MAX_INLINE_OUTPUT_SIZE
@@ -15,6 +16,8 @@ UNBUDGETED_SHARE = 0.25
 MAX_SPILLED_OUTPUTS_PER_SLOT = 4
 # A slot stays busy with one output in progress and one that waits for its consumer.
 PIPELINED_OUTPUTS_PER_SLOT = 2
+# Of the budget. Beyond it, a deferred frontier and the tasks that follow it may add this much.
+FRONTIER_WINDOW_SHARE = 0.5
 
 
 def _is_deferrable(task: LocalTask) -> bool:
@@ -70,6 +73,32 @@ class OutputBudget:
                 return False
         self.set_output_size(run, task_index, size)
         return True
+
+    def admit_frontier_window(
+        self, frontier: LocalTask, deferred_tasks: Iterable[LocalTask]
+    ) -> list[LocalTask]:
+        """Reserve memory for the first of `deferred_tasks`, which follow a deferred `frontier`.
+
+        The run's outputs then wait for `frontier`, so none is released, and each further task would
+        need a heartbeat. Every output from the frontier to a task counts against the window.
+        """
+        run, tasks = frontier.run, []
+        start = run.get_position(frontier.spec.task_index)
+        for task in itertools.islice(deferred_tasks, self._slot_count - 1):
+            end, size = run.get_position(task.spec.task_index), int(task.estimate.output_size)
+            sizes = [frontier.estimate.output_size, size]
+            sizes += [
+                stored_size
+                for index, stored_size in run.output_sizes.items()
+                if stored_size and start < run.get_position(index) < end
+            ]
+            spill_size = SPILL_BYTES_PER_S * task.estimate.duration_s
+            max_size = FRONTIER_WINDOW_SHARE * self.budget_size + spill_size
+            if len(sizes) > self._slot_count or sum(sizes) > max_size:
+                break
+            self.set_output_size(run, task.spec.task_index, size)
+            tasks.append(task)
+        return tasks
 
     def set_output_size(self, run: LocalRun, task_index: int, size: int) -> None:
         change = -run.output_sizes.pop(task_index, 0)
