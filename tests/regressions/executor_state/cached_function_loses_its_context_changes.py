@@ -1,4 +1,3 @@
-# known-issue: N444
 # case: level
 # case: basic_config
 # case: variable

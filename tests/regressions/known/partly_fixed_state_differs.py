@@ -4,7 +4,7 @@
 # case: K79
 # case: K79_same_global known-issue: K79
 # case: N54
-# case: N54_kept_object known-issue: N54
+# case: N54_kept_object
 # case: N54_library_effect known-issue: N54
 # case: N54_late_effect known-issue: N54
 # case: N56
@@ -16,7 +16,7 @@
 # case: N186 known-issue: N186
 # case: N269
 # case: N269_method
-# case: N269_set known-issue: N269
+# case: N269_set
 # marks: slow
 """The remaining forms of partly fixed bugs, in which a task gets the wrong state.
 

@@ -1,6 +1,7 @@
 """What `bind` and `submit` need to know when a task calls them."""
 
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from caravel.protocol.identifiers import RunId
 from caravel.serialization.context.record import ClientContext
@@ -12,6 +13,7 @@ class RunningTask:
     def __init__(self) -> None:
         self.run_id: RunId | None = None
         self.capture_context: Callable[[], ClientContext] | None = None
+        self.read_settings: Callable[[], dict[Any, Any]] = dict  # See `TaskSettings`.
         self.inputs: Sequence[object] = ()
         self.input_digests: Sequence[bytes] = ()  # Empty for an inline input.
         self.input_positions: dict[int, int] | None = None  # By `id`. Built on first use.

@@ -12,6 +12,7 @@ from caravel.serialization.context.library_options import OptionSnapshot, TaskOp
 from caravel.serialization.context.option_table import FIGURE_MODULE_NAME
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.context.search_path import SearchPath
+from caravel.serialization.context.task_settings import TaskSettings
 from caravel.serialization.context.task_variables import TaskVariables
 from caravel.serialization.context.time_zone import apply_time_zone
 from caravel.serialization.context.working_directory import WorkingDirectory
@@ -47,6 +48,9 @@ class ActiveContext:
                     importlib.import_module(name)
         self._options = TaskOptions(context.library_options)
         self.search_path = SearchPath()
+        self.settings = TaskSettings(
+            self._options, self._variables, self.working_directory, self._umask
+        )
         self._variables.keep_changes()
 
     def prepare_task(self) -> None:

@@ -81,10 +81,25 @@ class OptionSnapshot:
                     names.append(name)
         return names
 
+    def read_changed_options(self) -> dict[str, tuple[Any, Any]]:
+        """Return the recorded and the present options of each library in which they differ."""
+        changed_options = {}
+        for name, module in self.list_changed_libraries():
+            with contextlib.suppress(AttributeError, ValueError):  # As for a probe.
+                if (options := OPTION_TABLE[name].read(module)) != self._options[name]:
+                    changed_options[name] = self._options[name], _copy_containers(options)
+        return changed_options
+
+    def write_options(self, name: str, *options: Any) -> None:
+        """Without an item in `options`, write those of this snapshot."""
+        module = next(item[2] for item in self._entries if item[0] == name)
+        (value,) = options or (self._options[name],)
+        OPTION_TABLE[name].write(module, _copy_containers(value))
+
     def restore_options(self) -> None:
         for name, module in self.list_changed_libraries():
             options = self._options[name]
-            OPTION_TABLE[name].write(module, _copy_containers(options))
+            self.write_options(name)
             self.add_library(name, module)  # A probe may compare objects that the write replaced.
             self._options[name] = options
 

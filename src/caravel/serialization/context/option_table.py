@@ -190,11 +190,17 @@ def _get_file_backend(options: Options) -> str | None:
     return backend if backend in ("cairo", "pdf", "pgf", "ps", "svg") else None
 
 
-def export_plot_options(matplotlib: Any) -> Options:
-    options = dict(dict.items(matplotlib.rcParams))
+def select_plot_options(parameters: Options) -> tuple[str | None, Options]:
+    """Return the file backend in `parameters`, and the items that do not concern a display."""
+    options = dict(dict.items(parameters))
     backend = _get_file_backend(options)
     for name in ("backend", "backend_fallback", "interactive"):
         options.pop(name, None)
+    return backend, options
+
+
+def export_plot_options(matplotlib: Any) -> Options:
+    backend, options = select_plot_options(matplotlib.rcParams)
     changes = _select_changes(matplotlib.rcParamsDefault, options)
     return changes | {"backend": backend} if backend else changes
 

@@ -2,7 +2,9 @@
 
 import collections
 import contextlib
+import functools
 import gc
+import operator
 import types
 from typing import Any
 
@@ -12,10 +14,10 @@ from caravel.serialization.task_state.data_snapshot import DataSnapshot
 from caravel.serialization.task_state.global_paths import GlobalPaths, ObjectPath, follow_path
 from caravel.serialization.task_state.live_state import ABSENT, LiveState
 from caravel.serialization.task_state.native_state import PickleMonitor
-from caravel.serialization.task_state.snapshot import get_instance_dict
+from caravel.serialization.task_state.snapshot import get_instance_dict, list_slots, read_slot
 
 _MAX_RESCANNED_OBJECT_COUNT = 4096
-_CONTAINER_TYPES = dict, list, collections.OrderedDict, collections.defaultdict
+_CONTAINER_TYPES = dict, list, collections.OrderedDict, collections.defaultdict, collections.deque
 _SKIPPED_TYPES = type, types.ModuleType, types.FrameType
 
 
@@ -132,6 +134,8 @@ class _Search:
             self._visited_ids.add(id(successor))
             return successor
         cls: Any = type(value)
+        if cls is frozenset:
+            return self._replace_frozen_set(value)
         if cls is not tuple and not (issubclass(cls, tuple) and hasattr(cls, "_make")):
             return value
         if id(value) not in self._tuples:
@@ -142,16 +146,48 @@ class _Search:
             self._tuples[id(value)] = value, tuple.__new__(cls, items) if is_replaced else value
         return self._tuples[id(value)][1]
 
+    def _replace_frozen_set(self, value: frozenset[object]) -> object:
+        if id(value) not in self._tuples:
+            items = self._replace_members(value)
+            self._tuples[id(value)] = value, value if items is None else frozenset(items)
+        return self._tuples[id(value)][1]
+
+    def _replace_members(self, members: Any) -> list[object] | None:
+        """Return None if no item of the set `members` has a successor."""
+        if _are_scalars(old_items := list(members)):
+            return None
+        items = list(map(self.replace_value, old_items))
+        return items if any(map(operator.is_not, old_items, items)) else None
+
+    def _replace_fields(self, holder: Any) -> None:
+        """Cover the references that are neither in a dict nor in a list."""
+        cls: type = type(holder)
+        if cls is set and (items := self._replace_members(holder)) is not None:
+            holder.clear()
+            holder.update(items)
+            self.holders[id(holder)] = holder
+        elif cls is functools.partial:
+            function, args = self.replace_value(holder.func), self.replace_value(holder.args)
+            if function is not holder.func or args is not holder.args:
+                holder.__setstate__((function, args, holder.keywords, vars(holder)))
+                self.holders[id(holder)] = holder
+        for slot in list_slots(cls):
+            if (new_item := self.replace_value(item := read_slot(slot, holder))) is not item:
+                slot.__set__(holder, new_item)
+                self.holders[id(holder)] = holder
+
     def replace_items(self, holder: Any) -> None:
         cls: type = type(holder)
+        if cls not in _CONTAINER_TYPES:
+            self._replace_fields(holder)
         if cls is types.CellType:
             for item in gc.get_referents(holder):
                 if (new_item := self.replace_value(item)) is not item:
                     holder.cell_contents, self.holders[id(holder)] = new_item, holder
             return
         container: Any = holder if cls in _CONTAINER_TYPES else get_instance_dict(holder) or {}
-        if type(container) is list:
-            keys, items = range(len(container)), container
+        if type(container) in (list, collections.deque):
+            keys, items = range(len(container)), list(container)
         else:
             keys, items = list(container), list(container.values())  # type: ignore[assignment]
         for key, item in () if _are_scalars(items) else zip(keys, items, strict=False):

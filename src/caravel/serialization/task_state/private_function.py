@@ -68,6 +68,8 @@ class PrivateFunction:
 
     def discard_cached_results(self) -> None:
         """Forget what tasks have memoized, since files may change between runs."""
+        for cache in self._shared_caches.values():
+            cache.restore_results()
         if any(function.cache_info().misses != count for function, count in self._miss_counts):
             self._snapshot = None
             self._shared_caches.clear()
@@ -76,6 +78,8 @@ class PrivateFunction:
         """Apply the function's state to this process, and return the function."""
         self._state.activate()
         for cache in self._shared_caches.values():
+            if cache.restore_results() and cache.cached_function in self._cache_searches:
+                self._cache_searches[cache.cached_function].reset_miss_count()
             cache.discard_results_with_effects()
         self._is_reused = self._snapshot is not None and self._snapshot.is_current()
         if not self._is_reused:
@@ -93,6 +97,8 @@ class PrivateFunction:
                 )
         if self._miss_counts or setups.values:
             self._mark_persistent_generators()
+        for cache in self._shared_caches.values():
+            cache.withhold_results()
         function: Callable[..., Any] = self._function
         return function
 

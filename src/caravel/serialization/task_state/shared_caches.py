@@ -1,13 +1,15 @@
 """Keeps the results of a `functools.cache` function when its task's function is loaded again."""
 
+import contextlib
 import functools
 import gc
 import logging
 import sys
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import Any
 
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.option_table import FIGURE_MODULE_NAME, cached_figures
 from caravel.serialization.generators import find_user_generators
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
@@ -16,6 +18,7 @@ from caravel.serialization.task_state.cache_aliases import (
     MissingSuccessorError,
     Successors,
 )
+from caravel.serialization.task_state.cache_settings import SettingTransitions, build_call_key
 from caravel.serialization.task_state.snapshot import Comparison
 from caravel.serialization.task_state.state_reducers import CacheEntry, list_cache_entries
 
@@ -38,9 +41,11 @@ class SharedCache:
         self._is_bounded = parameters["maxsize"] is not None
         self._monitored_count = 0
         self._has_effects = False  # Whether a call has changed the state.
-        self._is_repeatable = (
-            True  # False once a call has added a handler, which outlasts its task.
-        )
+        # False once a call has added a handler, which outlasts its task.
+        self._is_repeatable = True
+        self._has_figures = False  # Whether a call has left a figure open.
+        self._transitions = SettingTransitions()
+        self._withheld_entries: dict[Hashable, CacheEntry] = {}
         self._reset_search()
 
     def _reset_search(self) -> None:
@@ -64,25 +69,71 @@ class SharedCache:
         if self._has_effects and self._is_repeatable:
             self._clear_cache()
 
+    def withhold_results(self) -> None:
+        """If calls change the context, make a task's first one reach `call_and_compare`."""
+        if not self._transitions.changed_keys:
+            self._transitions.retain_calls([])  # Their arguments may be large.
+            return
+        entries = list_cache_entries(self.cached_function)
+        self._transitions.retain_calls(entries)
+        unverified_entries = []
+        for entry in entries:
+            if self._transitions.has_call(key := build_call_key(*entry[:2])):
+                self._withheld_entries[key] = entry
+            elif not self._is_repeatable:
+                unverified_entries.append(entry)
+        self._refill_cache(unverified_entries, {})
+        if self._withheld_entries:  # Count a miss, so that a task's `cache_clear` shows.
+            self._set_target(_raise_lookup_error)
+            with contextlib.suppress(LookupError):
+                self.cached_function(self)
+            self._select_target()
+
+    def restore_results(self) -> bool:
+        """Undo `withhold_results`. Return whether the cache's counters are reset for each task."""
+        withheld_entries, self._withheld_entries = self._withheld_entries, {}
+        if withheld_entries and self.cached_function.cache_info().misses:
+            entries = list_cache_entries(self.cached_function)
+            for args, kwargs, _ in entries:
+                withheld_entries.pop(build_call_key(args, kwargs), None)
+            self._refill_cache([*withheld_entries.values(), *entries], {})
+        if self._transitions.changed_keys:
+            self._call_count, self._miss_count = None, -1
+        return bool(self._transitions.changed_keys)
+
     def _set_target(self, function: Callable[..., Any]) -> None:
         self._target.__setstate__((function, (), {}, {"__wrapped__": self._function}))
 
     def _select_target(self) -> None:
-        is_monitored = self._monitored_count < _MONITORED_MISS_COUNT
+        is_monitored = (
+            self._monitored_count < _MONITORED_MISS_COUNT
+            or self._has_figures
+            or self._withheld_entries
+            or (self._transitions.changed_keys and self._transitions.has_capacity())
+        )
         self._set_target(self._monitor if is_monitored else self._function)
 
     def call_and_compare(self, /, *args: Any, **kwargs: Any) -> Any:
+        call_key, settings = build_call_key(args, kwargs), running_task.read_settings()
+        if self.cached_function.cache_info().misses == 1:  # The first since a `cache_clear`.
+            self._withheld_entries = {}
+        entry = self._withheld_entries.get(call_key)
+        if entry and self._transitions.repeat_changes(call_key, settings, not self._is_repeatable):
+            return entry[2]
         self._set_target(self._function)  # A recursion needs no second frame for each level.
         self._monitored_count += 1
         try:
-            take_snapshot = self._take_snapshot()
-            snapshot = take_snapshot() if take_snapshot and not self._has_effects else None
+            is_compared = self._monitored_count <= _MONITORED_MISS_COUNT and not self._has_effects
+            snapshot = take() if is_compared and (take := self._take_snapshot()) else None
             handlers, figures = _collect_handlers(), _collect_figures()
             result = self._function(*args, **kwargs)
+            self._transitions.record_call(call_key, settings, running_task.read_settings())
             self._has_effects |= snapshot is not None and not snapshot.is_current()
             self._is_repeatable &= _collect_handlers() <= handlers
             if not (self._has_effects and self._is_repeatable):
-                cached_figures.update(dict.fromkeys(_collect_figures() - figures, self._reference))
+                new_figures = _collect_figures() - figures
+                cached_figures.update(dict.fromkeys(new_figures, self._reference))
+                self._has_figures |= bool(new_figures)
             return result
         finally:
             self._select_target()
@@ -136,6 +187,10 @@ class SharedCache:
             self._select_target()
 
 
+def _raise_lookup_error(_: object) -> None:
+    raise LookupError
+
+
 def _collect_handlers() -> set[tuple[str, int]]:
     """Return the logger's name and the `id` of each handler, except for installed packages."""
     return {
@@ -169,6 +224,10 @@ class GeneratorSearch:
         # By `id`, a result and the generators in it.
         self._results: dict[int, tuple[object, list[object]]] = {}
         self._generators: list[object] = []
+
+    def reset_miss_count(self) -> None:
+        """Make the next search list the cache."""
+        self._miss_count = -sys.maxsize
 
     def find_generators(self, client_results: list[object]) -> list[object]:
         """The compiler checks `client_results`. A large cache is listed only after many misses."""

@@ -341,7 +341,7 @@ class StateSnapshot(Comparison):
             """A library's private attributes are caches."""
             items = (get_instance_dict(value) or {}).items()
             pairs = [item for item in items if is_user_class or item[0][:1] != "_"]
-            slots = [_read_slot(item, value) for item in _list_slots(cls)]
+            slots = [read_slot(item, value) for item in list_slots(cls)]
             return [*itertools.chain(*pairs), *slots]
 
         is_user_class = _is_user_class(cls)
@@ -352,10 +352,10 @@ class StateSnapshot(Comparison):
     def _add_empty_slots(self, value: object) -> None:
         """The references omit an empty slot, so they do not show which slot has a value."""
         cls: type = type(value)
-        if len(slots := _list_slots(cls)) > 1:
+        if len(slots := list_slots(cls)) > 1:
 
             def list_empty_flags() -> list[bool]:
-                return [_read_slot(item, value) is ABSENT for item in slots]
+                return [read_slot(item, value) is ABSENT for item in slots]
 
             if any(list_empty_flags()):
                 self.add_fingerprint(list_empty_flags)
@@ -400,7 +400,7 @@ def _is_leaf_type(cls: Any) -> bool:
         return False
     if issubclass(cls, type | Dependency | UntrackedState):
         return True
-    has_attributes = _is_user_class(cls) and (_has_dict(cls) or _list_slots(cls))
+    has_attributes = _is_user_class(cls) and (_has_dict(cls) or list_slots(cls))
     return not has_attributes and get_package_name(cls) != "pyproj"
 
 
@@ -416,7 +416,7 @@ def _is_user_class(cls: type) -> bool:
 
 
 @functools.lru_cache(1024)
-def _list_slots(cls: type) -> list[Any]:
+def list_slots(cls: type) -> list[Any]:
     """Return the descriptors of the slots that the user's classes declare."""
     return [
         item
@@ -426,7 +426,7 @@ def _list_slots(cls: type) -> list[Any]:
     ]
 
 
-def _read_slot(descriptor: Any, value: object) -> object:
+def read_slot(descriptor: Any, value: object) -> object:
     try:
         return descriptor.__get__(value)
     except AttributeError:

@@ -1,0 +1,70 @@
+"""Repeats a cached call's changes to the context, which the executor undoes after each task."""
+
+import collections
+import contextlib
+from collections.abc import Hashable
+from typing import Any
+
+from caravel.serialization.task_state.state_reducers import CacheEntry
+
+_MAX_CALL_COUNT = 1024  # Each task takes time in proportion to it.
+_MAX_TRANSITION_COUNT = 8
+
+_Settings = dict[Any, Any]  # A result of `TaskSettings.read_settings`.
+
+
+class SettingTransitions:
+    """The settings before and after the misses of one cached function."""
+
+    def __init__(self) -> None:
+        self.changed_keys: dict[Any, None] = {}  # Of the settings that any call has changed.
+        self._transitions: dict[Hashable, collections.deque[tuple[_Settings, _Settings]]] = {}
+
+    def has_capacity(self) -> bool:
+        return len(self._transitions) < _MAX_CALL_COUNT
+
+    def has_call(self, call_key: Hashable) -> bool:
+        return call_key in self._transitions
+
+    def record_call(self, call_key: Hashable, before: _Settings, after: _Settings) -> None:
+        for key in before | after:
+            if not _is_equal(before.get(key), after.get(key)):
+                self.changed_keys[key] = None
+        if self.has_capacity() or self.has_call(call_key):
+            transitions = collections.deque[Any](maxlen=_MAX_TRANSITION_COUNT)
+            self._transitions.setdefault(call_key, transitions).append((before, after))
+
+    def retain_calls(self, entries: list[CacheEntry]) -> None:
+        """Forget the calls whose results are not among `entries`."""
+        keys = (build_call_key(args, kwargs) for args, kwargs, _ in entries)
+        self._transitions = {key: self._transitions[key] for key in keys if self.has_call(key)}
+
+    def repeat_changes(self, call_key: Hashable, present: _Settings, is_forced: bool) -> bool:
+        """Return False if no recorded call has shown what the function does with `present`.
+
+        A call may depend on a setting, or may have assigned the value that it had already.
+        """
+        for before, after in tuple(self._transitions.get(call_key, ())):
+            keys = [key for key in self.changed_keys.copy() if not _has_same(key, present, after)]
+            pending_keys = [key for key in keys if _has_same(key, present, before)]
+            if is_forced or len(pending_keys) == len(keys):
+                with contextlib.suppress(OSError):  # The directory no longer exists.
+                    for write_setting, name in pending_keys:
+                        write_setting(name, after.get((write_setting, name)))
+                    return True
+        return False
+
+
+def build_call_key(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Hashable:
+    return args, tuple(kwargs.items()), tuple(map(type, (*args, *kwargs.values())))
+
+
+def _has_same(key: object, first: _Settings, second: _Settings) -> bool:
+    return _is_equal(first.get(key), second.get(key))
+
+
+def _is_equal(first: object, second: object) -> bool:
+    try:
+        return [first] == [second]
+    except ValueError:  # An option is an array.
+        return False
