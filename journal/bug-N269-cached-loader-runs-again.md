@@ -11,7 +11,7 @@
 ## The remaining forms
 
 Each load records the paths of its objects, so a part of a global has a successor too. Tuples and bound methods are built again, closures are updated, and a
-cache whose result is itself a global is filled again. The cache is still cleared if a task has changed an object whose holder cannot be updated, such as
-a set or a slot. That is still open, and N269_set shows it. The tests are the cases N269 and N269_method of `partly_fixed_state_differs.py`, and `cached_results_that_hold_globals_are_kept`.
+cache whose result is itself a global is filled again. Sets, deques, slots and partials are updated, and frozensets are built again.
+If a task has changed a global inside a native object, the result is stale, so the loader must run again. The tests are the cases N269, N269_method and N269_set of `partly_fixed_state_differs.py`, and `cached_results_that_hold_globals_are_kept`.
 The paths cost one pass over the state for the first load, and for later ones while a result holds a global.
 On a busy machine, 20 tasks that changed a state of 40,000 objects took 15 s instead of 8 s.

@@ -26,10 +26,22 @@ A model found these while it fixed N269:
 `SharedCache` now compares the state around each of its first eight misses in a run. If a call has changed it, the cache is cleared before
 each task. It compared library objects by their pickles, which caused N440 and N450, and now skips them.
 `cached_loader_changes_the_state` is the test. A function whose first effect is in a later miss is not detected, since a snapshot for every
-miss would make a memoized function quadratic. That is still open, and the case N54_late_effect shows it.
+miss would make a memoized function quadratic.
 
 The cost is up to eight snapshots per cached function, run and executor. A loader that changes a global, even a counter, runs for each task.
 
-Narrowing these fixes (N440, N442, N445) reopened three forms that 0.4.0 has too. Later tasks lack a cached function's change to a library's object that
-it does not return (N54_library_effect), and its changes to globals if it also adds a log handler. A global inside a `partial`, a set, a view or a native object
-of a result misses the changes of later tasks (N54_kept_object).
+A global inside a `partial`, a set, a `deque` or a slot of a result is now replaced too (N54_kept_object, N269).
+
+## Given up
+
+Each attempt limited the cache to verified results, and repeated loaders that run once in 0.4.0.
+
+- **An effect after the eighth miss** (N54_late_effect). The attempt cleared a cache with unmonitored misses whenever a task had changed the state.
+  That gave the right value. But 20 tasks that appended to a global list and read 30 cached entries made 600 calls instead of 30, and took
+  12 s instead of 0.7 s.
+- **A change to a library's object that the function does not return** (N54_library_effect). Comparing those objects was the first fix. A read
+  changes the pickle of an xarray dataset or a sparse matrix too, so read-only loaders ran for each task (N440, N450).
+- **A change to a global by a function that also adds a log handler.** Repeating it wrote each record several times (N442). Removing a task's
+  handlers lost records (N441).
+- **A later task's write to a global inside a view or a native object of a result.** Clearing such caches built an index such as
+  `KDTree(POINTS)` for each task (N445).

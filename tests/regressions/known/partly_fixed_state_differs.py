@@ -17,6 +17,7 @@
 # case: N269
 # case: N269_method
 # case: N269_set
+# case: N444 known-issue: N444
 # marks: slow
 """The remaining forms of partly fixed bugs, in which a task gets the wrong state.
 
@@ -131,6 +132,19 @@ PROGRAMS = {
             return len(TABLE)
         got = get_outcome(lambda: client.submit(caravel.task(read_table).map("abc")).result(TIMEOUT_S))
         report_case("N54 first effect in the 21st miss", [1, 1, 1], got)
+    """,
+    "N444": """
+        import functools, os
+        @functools.cache
+        def select_mode():
+            os.environ["TILE_MODE"] = "fast"
+        def read_mode(index):
+            if index == 0 and not IS_CONTROL:
+                os.environ["TILE_MODE"] = "fast"
+            select_mode()
+            return os.environ.get("TILE_MODE")
+        got = get_outcome(lambda: client.submit(caravel.task(read_mode).map(range(3))).result(TIMEOUT_S))
+        report_case("N444 change that the first task had already made", ["fast"] * 3, got)
     """,
     "N56_short_thread": """
         import threading
