@@ -319,6 +319,28 @@ def test_tasks_that_wait_for_their_own_submissions_release_their_slots(tmp_path)
         assert run.result(timeout=60) == [9, 9]
 
 
+def wait_for_nested_run(cluster_file, options, depth):
+    if not depth:
+        return 0
+    node = caravel.task(wait_for_nested_run, **options).bind(cluster_file, options, depth - 1)
+    with caravel.connect(cluster_file) as client:
+        ((_, value),) = client.submit([node]).iter_completed()
+    return value + 1
+
+
+@pytest.mark.parametrize(("options", "depth"), [({"cpus": 4}, 2), ({"memory": 3 * 2**28}, 1)])
+def test_waiting_tasks_release_the_cpus_and_memory_that_block_their_runs(tmp_path, options, depth):
+    with (
+        caravel.LocalCluster(workers=1, slots=9, replicas=1, memory_limit=2**30) as cluster,
+        cluster.connect() as client,
+    ):
+        user_file = tmp_path / "ada.toml"
+        command = [sys.executable, "-m", "caravel", "user", "issue", "ada", "--output", user_file]
+        subprocess.run([*command, "--cluster", cluster.cluster_file], check=True)
+        node = caravel.task(wait_for_nested_run, **options).bind(user_file, options, depth)
+        assert client.submit(node).result(timeout=100) == depth
+
+
 def test_returned_graph_reuses_an_executor_whose_options_were_reset():
     def change_options(_):
         np.seterr(all="ignore")

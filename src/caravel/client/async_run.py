@@ -19,7 +19,6 @@ from caravel.client.trust import (
 )
 from caravel.listing_caches import invalidate_listings
 from caravel.protocol.client_messages import (
-    DEADLOCK_REASON,
     CancelRun,
     DeleteRun,
     FailurePage,
@@ -276,8 +275,8 @@ class AsyncRun:
             if info.status.is_final or result.outputs:
                 invalidate_listings()  # The tasks may have written files.
                 return result
-            if info.stall_reason == DEADLOCK_REASON and task_hooks.release_slot is not None:
-                task_hooks.release_slot()
+            if task_hooks.release_slot is not None:
+                task_hooks.release_slot(info.stall_reason)
             if deadline.is_expired:
                 detail = info.stall_reason or f"{info.committed_count}/{info.task_count} tasks"
                 raise self._build_timeout_error(deadline, f"is {info.status} ({detail})")

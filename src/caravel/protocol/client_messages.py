@@ -30,6 +30,7 @@ DEADLOCK_REASON = (
     "its own submission keeps its slot until then, so return the graph from the task instead "
     "(docs/dynamic-graphs.md)"
 )
+SLOT_WAIT_REASON = "its ready tasks wait for slots that other runs hold"
 
 
 class RunStatus(enum.StrEnum):

@@ -132,7 +132,9 @@ class RunConfirmed(Message):
 
 
 class ReleaseSlot(Message):
-    """The task waits for a run that it has submitted, and that has no slot."""
+    """The task waits for a run. It repeats this every second, and the worker decides."""
+
+    stall_reason: str | None  # Of that run.
 
 
 ExecutorRequest = ExecuteTask | ExecuteBatch | OutputAllocated | LoadFunction | RunConfirmed

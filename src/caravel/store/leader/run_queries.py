@@ -8,7 +8,14 @@ from collections.abc import Callable
 
 import msgspec
 
-from caravel.protocol.client_messages import DEADLOCK_REASON, ListRuns, RunInfo, RunResult, WatchRun
+from caravel.protocol.client_messages import (
+    DEADLOCK_REASON,
+    SLOT_WAIT_REASON,
+    ListRuns,
+    RunInfo,
+    RunResult,
+    WatchRun,
+)
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_LISTED_RUN_COUNT
@@ -19,7 +26,7 @@ from caravel.store.history.run_history import matches_query
 from caravel.store.leader.permissions import redact_run_info, require_reader
 from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry
-from caravel.store.leader.slot_waits import SLOT_WAIT_REASON, SlotWaitDetector
+from caravel.store.leader.slot_waits import SlotWaitDetector
 from caravel.store.leader.stalls import (
     MIN_STALL_AGE_S,
     describe_stall,
@@ -27,6 +34,7 @@ from caravel.store.leader.stalls import (
 )
 from caravel.store.runs.record import RunRecord, decode_record
 from caravel.store.runs.reports import build_partial_result, build_run_info
+from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.task_graph import TaskGraph
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
@@ -80,7 +88,7 @@ class RunQueries:
             if run_id in runs:
                 result = build_partial_result(run.record, run.graph, request.start)
                 if not result.outputs:
-                    self._add_stall_reason(result.info)
+                    await self._explain_stall(run, result.info)
                 return result
         return await self.watch_run(principal, WatchRun(run_id, 0.0, include_outputs=True))
 
@@ -112,9 +120,7 @@ class RunQueries:
     async def _read_result(self, run_id: RunId) -> RunResult:
         await self._raft.confirm_read()
         if run := self._state.table.runs.get(run_id):
-            info = self._add_stall_reason(build_run_info(run.record))
-            if info.stall_reason is None and await self._slot_waits.is_waiting(run):
-                info.stall_reason = SLOT_WAIT_REASON
+            await self._explain_stall(run, info := build_run_info(run.record))
             return RunResult(info, [], b"")
         if (data := await self._state.history.read_detail(run_id, "result")) is None:
             raise self._state.build_missing_run_error(run_id)
@@ -155,6 +161,12 @@ class RunQueries:
             query.limit, infos.values(), key=lambda info: (info.submitted_at, info.id)
         )
         return take_page(redact_run_info(principal, self._add_stall_reason(x)) for x in newest)
+
+    async def _explain_stall(self, run: ActiveRun, info: RunInfo) -> None:
+        """Like `_add_stall_reason`, but this may ask the workers."""
+        self._add_stall_reason(info)
+        if info.stall_reason is None and await self._slot_waits.is_waiting(run):
+            info.stall_reason = SLOT_WAIT_REASON
 
     def _add_stall_reason(self, info: RunInfo) -> RunInfo:
         if run := self._state.table.runs.get(info.id):

@@ -31,10 +31,10 @@ class RunningTaskReader:
     ) -> list[RunningTask]:
         return _list_tasks(run, await self._query_owners(run, False, worker_ids))
 
-    async def is_idle(self, run: ActiveRun, owner_count: int) -> bool:
-        """Return whether all owners say at once that they execute no task of `run`."""
-        replies = await self._query_owners(run, False, timeout_s=IDLE_QUERY_TIMEOUT_S)
-        return len(replies) == owner_count and not any(x.elapsed_times for _, x, _ in replies)
+    async def is_idle(self, run: ActiveRun, owner_ids: set[WorkerId]) -> bool:
+        """Return whether all `owner_ids` say at once that they execute no task of `run`."""
+        replies = await self._query_owners(run, False, owner_ids, IDLE_QUERY_TIMEOUT_S)
+        return len(replies) == len(owner_ids) and not any(x.elapsed_times for _, x, _ in replies)
 
     async def read_logs(self, run: ActiveRun) -> list[TaskLog]:
         return _list_logs(run, await self._query_owners(run, True), MAX_RUNNING_LOGS_SIZE)

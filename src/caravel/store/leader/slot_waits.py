@@ -1,5 +1,6 @@
 """Finds out whether a run stands still because other runs hold the slots."""
 
+import itertools
 import time
 import weakref
 
@@ -8,7 +9,6 @@ from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.leader.stalls import MIN_STALL_AGE_S
 from caravel.store.runs.run import ActiveRun
 
-SLOT_WAIT_REASON = "its ready tasks wait for slots that other runs hold"
 MAX_ASKED_WORKER_COUNT = 16
 
 
@@ -34,12 +34,16 @@ class SlotWaitDetector:
         return is_waiting
 
     async def _ask_owners(self, run: ActiveRun) -> bool:
-        owners = {assignment.owner for assignment in run.record.assignments.values()} - {None}
-        sessions = [self._registry.sessions.get(owner or "") for owner in owners]
+        owners = {item.owner for item in run.record.assignments.values() if item.owner}
+        if run.record.header.parent_run_id:
+            # Its parent's `cpus` or `memory` can block a worker that has free slots.
+            asked_ids = set(itertools.islice(owners, MAX_ASKED_WORKER_COUNT))
+            return bool(asked_ids) and await self._running_tasks.is_idle(run, asked_ids)
+        sessions = [self._registry.sessions.get(owner) for owner in owners]
         return (
             0 < len(owners) <= MAX_ASKED_WORKER_COUNT
             and all(
                 x and x.heartbeat.busy_slot_count >= x.registration.slot_count for x in sessions
             )
-            and await self._running_tasks.is_idle(run, len(owners))
+            and await self._running_tasks.is_idle(run, owners)
         )

@@ -58,8 +58,8 @@ class ExecutionListener(Protocol[ExecutionT_contra]):
     def confirm_run(self, execution: ExecutionT_contra, on_confirmed: Callable[[], None]) -> None:
         """See `RunnerListener.confirm_run`."""
 
-    def release_slot(self, execution: ExecutionT_contra) -> None:
-        """The task waits for a run that has no slot."""
+    def release_slot(self, execution: ExecutionT_contra, stall_reason: str | None) -> None:
+        """See `ReleaseSlot`."""
 
     def handle_batch_end(self, last_execution: ExecutionT_contra) -> None:
         """The batch's executor continues with `last_execution`. The others' events follow."""

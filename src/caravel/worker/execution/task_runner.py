@@ -188,8 +188,8 @@ class TaskRunner:
 
         self.events.confirm_run(execution.spec, handle_answer)
 
-    def release_slot(self, execution: PinnedExecution) -> None:
-        self.events.handle_slot_released(execution.spec)
+    def release_slot(self, execution: PinnedExecution, stall_reason: str | None) -> None:
+        self.events.handle_run_wait(execution.spec, stall_reason)
 
     def handle_batch_end(self, last_execution: PinnedExecution) -> None:
         self.events.handle_slot_transferred(last_execution.spec)

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 
+from caravel.protocol.client_messages import DEADLOCK_REASON, SLOT_WAIT_REASON
 from caravel.protocol.identifiers import RunId, get_shard_index
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
@@ -37,6 +38,7 @@ PREFETCHED_TASKS_PER_SLOT = 0.25
 MAX_SCANNED_TASK_COUNT = 16
 MAX_BACKPRESSURE_S = 0.1
 MAX_ISOLATED_COMMIT_S = 10.0  # After this time, a stalled shard holds up no other shard's tasks.
+RUN_WAIT_LIFETIME_S = 3.0  # A task counts as waiting for this long after it has reported a wait.
 TIMER_MARGIN_S = 0.001  # The event loop rounds delays to milliseconds.
 
 
@@ -225,6 +227,23 @@ class Dispatcher:
         if (task := self._find_task(spec)) and not spec.is_isolated and task.state is not UPLOADING:
             self._state.set_task_state(task, UPLOADING)
             self._on_change()
+
+    def handle_run_wait(self, spec: TaskSpec, stall_reason: str | None) -> None:
+        if task := self._find_task(spec):
+            task.run_wait_at = self._host.get_time()
+        if stall_reason == DEADLOCK_REASON or (
+            stall_reason == SLOT_WAIT_REASON and self._is_blocked_by_run_waits()
+        ):
+            self.handle_slot_released(spec)
+
+    def _is_blocked_by_run_waits(self) -> bool:
+        """Return whether the next task does not fit, and every slot holder waits for a run."""
+        state, min_time = self._state, self._host.get_time() - RUN_WAIT_LIFETIME_S
+        task = state.queue.get_first_task()
+        if task is None or any(item.run_wait_at < min_time for item in state.slot_holders):
+            return False
+        needs_memory = task.spec.template.memory_size > state.unreserved_memory_size
+        return needs_memory or task.cpu_count > state.free_slot_count
 
     def handle_slot_transferred(self, spec: TaskSpec) -> None:
         if (task := self._find_task(spec)) and task.state is BATCHED:

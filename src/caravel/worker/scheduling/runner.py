@@ -33,7 +33,10 @@ class RunnerListener(Protocol):
         """The fetch ended. No holder or copy supplied the inputs in `missing`."""
 
     def handle_slot_released(self, spec: TaskSpec) -> None:
-        """The function returned, and its durable output's upload began. Or it waits for a run."""
+        """The function returned, and its durable output's upload began."""
+
+    def handle_run_wait(self, spec: TaskSpec, stall_reason: str | None) -> None:
+        """The function waits for a run with `stall_reason`. This repeats every second."""
 
     def handle_slot_transferred(self, spec: TaskSpec) -> None:
         """`spec` is the last task of its batch that starts, so it has the batch's slot."""

@@ -128,6 +128,7 @@ class LocalTask(msgspec.Struct, eq=False):
     state: TaskState = ABSENT
     started_at: float = 0.0
     finished_at: float = 0.0
+    run_wait_at: float = -math.inf  # See `RunnerListener.handle_run_wait`.
     start_due_at: float = math.inf  # By the first estimate of its wait for a slot.
     inputs_due_at: float = 0.0
     transfer_s: float = 0.0  # The link time of the inputs that it was the first to request.
