@@ -16,15 +16,15 @@ As in N343, the hasher for stored fingerprints used the current reducers. That f
 
 It uses the frozen reducers of 0.4.0.
 
-## Still open
-
-A graph that takes `node[numpy.int64(0)]` twice has one task fewer since N93, so its key of 0.4.0 differs. The changelog has that
-step.
+An earlier fingerprint also has the number of calls. Since N93, `node[numpy.int64(0)]` twice is one call and not two, and `node[0]` twice
+is two calls if the context has changed in between. `node[key]` now counts how often it returns an existing node, and the comparison tries
+each number that an earlier release can have had for those items. A graph without repeated items has only one.
 
 ## Test
 
-`tests/regressions/operator/upgrade_refuses_key_with_ufunc.py`. Its case `--numpy-index` is an expected failure.
+`tests/regressions/operator/upgrade_refuses_key_with_ufunc.py`. `test_earlier_fingerprint_counts_repeated_items_as_its_release` has digests of
+0.3.0 and 0.4.0.
 
 ## Cost
 
-None.
+One dict update for each repeated `node[key]`. Not measured.

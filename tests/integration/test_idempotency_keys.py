@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 import typing
+import unittest.mock
 
 import dask.array as da
 import dask.utils
@@ -168,6 +169,35 @@ def test_fingerprint_of_0_4_0_matches_only_its_graph():
     fingerprint = bytes.fromhex("d29dd755d6d3d1edea4fed41b8afd5e599257d5958e4f0519a3ce4fae8808389")
     assert matches_earlier_fingerprint(build_stored_graph(3), fingerprint)
     assert not matches_earlier_fingerprint(build_stored_graph(4), fingerprint)
+
+
+def build_item_graph(key, has_new_context=False, is_call_shared=True):
+    node = caravel.task(list).bind("ab")
+    items = [node[key][0]]
+    with unittest.mock.patch.dict(os.environ, {"TILE_NAME": "a"} if has_new_context else {}):
+        items.append((node if is_call_shared else caravel.task(list).bind("ab"))[key][0])
+    return [caravel.task(repr).bind(item) for item in items]
+
+
+@pytest.mark.parametrize("has_new_context", [False, True])
+@pytest.mark.parametrize(
+    ("key", "digest"),
+    [
+        (0, "a5504a26be300a3022e806ff6a3fd281310f474bbcebf2c54a56d683a0ac8c64"),  # From 0.4.0.
+        (0, "13baf9e8127bd3c2998179bed6d7c01a665bd6bef48a90079a45cb4361bc87cf"),  # From 0.3.0.
+        (True, "9294a4f42bee6026cfa5269d77a72997947a390373ca8125d9e830fbc16c30de"),  # From both.
+    ],
+)
+def test_earlier_fingerprint_counts_repeated_items_as_its_release(key, digest, has_new_context):
+    fingerprint = bytes.fromhex(digest)
+    assert matches_earlier_fingerprint(build_item_graph(key, has_new_context), fingerprint)
+    assert not matches_earlier_fingerprint(build_item_graph(1 - key, has_new_context), fingerprint)
+
+
+def test_earlier_fingerprint_of_two_equal_calls_matches_no_shared_call():
+    fingerprint = bytes.fromhex("f5c017e944ad3b4d9c9aac1580d0dd4036755c900790004347ce583da0936151")
+    assert matches_earlier_fingerprint(build_item_graph(0, is_call_shared=False), fingerprint)
+    assert not matches_earlier_fingerprint(build_item_graph(0), fingerprint)
 
 
 def test_key_of_another_graph_is_refused_also_after_deletion(client):

@@ -10,17 +10,18 @@ import functools
 import graphlib
 import hashlib
 import marshal
+import operator
 import pickle
 import sys
 import types
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from caravel.graph.dask_directories import select_first
 from caravel.graph.dask_read_monitor import load_chunk
 from caravel.graph.dask_runtime import Step, run_steps
 from caravel.graph.keyed import return_value
-from caravel.graph.nodes import Node, Task
+from caravel.graph.nodes import Node, Task, item_repeat_counts
 from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.decoder import load_with_parts
 from caravel.serialization.arguments.pickler import SharedValue
@@ -67,7 +68,40 @@ def matches_earlier_fingerprint(outputs: object, fingerprint: bytes) -> bool:
     if fingerprint.startswith(_FINGERPRINT_PREFIX):
         return False
     hashers = _BaseHasher(), _FlatteningHasher("FORC"), _FlatteningHasher("C")
-    return not fingerprint or any(item.hash_graph(outputs) == fingerprint for item in hashers)
+    return not fingerprint or any(
+        fingerprint in item.iterate_earlier_digests(outputs) for item in hashers
+    )
+
+
+def _list_count_differences(nodes: Iterable[Node[Any]]) -> list[int]:
+    """Return how many more of `nodes`, in topological order, an earlier release may have had.
+
+    0.4.0 had one node for each `int` or `str` key of a node, whatever the context of its `bind`.
+    For other keys, and in 0.3.0, each `node[key]` was a new node, which may have been unused.
+    """
+    first_nodes: dict[object, Node[Any]] = {}
+    merged_nodes: dict[Node[Any], Node[Any]] = {}
+    repeated_nodes: set[Node[Any]] = set()
+    total_repeat_count = 0
+    for node in nodes:
+        if node.task.function is operator.getitem and len(node.arguments) == 2:
+            parent, key = node.arguments
+            total_repeat_count += item_repeat_counts.get(node, 0)
+            if not isinstance(parent, Node):
+                continue
+            if type(key) not in (int, str) or parent in repeated_nodes:
+                repeated_nodes.add(node)
+            if type(key) in (int, str):
+                first_node = first_nodes.setdefault((merged_nodes.get(parent, parent), key), node)
+                if first_node is not node:
+                    merged_nodes[node] = first_node
+    repeat_count = sum(item_repeat_counts.get(node, 0) for node in repeated_nodes)
+    return [*range(-len(merged_nodes), repeat_count + 1), total_repeat_count]
+
+
+def _count_calls(nodes: Iterable[Node[Any]]) -> int:
+    """Two equal calls differ from one shared call in this count."""
+    return sum(node.task.function is not run_steps for node in nodes)
 
 
 def _sort_nodes(outputs: object) -> dict[Node[Any], list[Node[Any]]]:
@@ -103,7 +137,12 @@ class _BaseHasher:
         self._digests: dict[int, tuple[bytes, object]] = {}
         self._snapshot_values: dict[ArgumentSnapshot, Any] = {}
 
-    def hash_graph(self, outputs: object) -> bytes:
+    def iterate_earlier_digests(self, outputs: object) -> Iterator[bytes]:
+        call_count = _count_calls(nodes := self._hash_nodes(outputs))
+        for difference in _list_count_differences(nodes):
+            yield self.hash_value((outputs, call_count + difference))
+
+    def _hash_nodes(self, outputs: object) -> dict[Node[Any], list[Node[Any]]]:
         try:
             nodes = _sort_nodes(outputs)
             for node in nodes:  # In topological order, so that a long chain does not recurse.
@@ -113,11 +152,7 @@ class _BaseHasher:
                 "an argument is nested too deeply to be compared for an idempotency_key; "
                 "flatten it, or submit without a key"
             ) from None
-        return self.hash_value((outputs, self._describe_sharing(outputs, nodes)))
-
-    def _describe_sharing(self, outputs: object, nodes: dict[Node[Any], list[Node[Any]]]) -> object:
-        """Two equal calls differ from one shared call in this count."""
-        return sum(node.task.function is not run_steps for node in nodes)
+        return nodes
 
     def hash_value(self, value: Any) -> bytes:
         if type(value) in _SCALAR_TYPES:
@@ -221,6 +256,10 @@ class _GraphHasher(_BaseHasher):
         self._linked_values: dict[tuple[ArgumentSnapshot, object], Any] = {}
         self._container_items: dict[bytes, list[bytes]] = {}  # Of Dask's steps, by digest.
 
+    def hash_graph(self, outputs: object) -> bytes:
+        nodes = self._hash_nodes(outputs)
+        return self.hash_value((outputs, self._describe_sharing(outputs, nodes)))
+
     def _hash_call(self, function: Any, /, *args: Any, **kwargs: Any) -> "_Digest":
         target = getattr(function, "value", function)
         module_name = str(getattr(target, "__module__", ""))
@@ -248,7 +287,7 @@ class _GraphHasher(_BaseHasher):
                 if node not in numbers:
                     pending_nodes += nodes[node]
                 uses.append(numbers.setdefault(node, len(numbers)))
-        return uses, super()._describe_sharing(outputs, nodes)
+        return uses, _count_calls(nodes)
 
     def _encode_content(self, value: Any) -> bytes | memoryview:
         if type(value) is dict:  # A task sees the order of its items.

@@ -102,6 +102,7 @@ class Node(Dependency, Generic[R_co]):
         # With one node for each item, a run knows whether several tasks hold that item.
         earlier_node = _item_nodes.get((id(self), type(key), key))
         if earlier_node is not None and _are_equivalent(earlier_node.binding, node.binding):
+            item_repeat_counts[earlier_node] = item_repeat_counts.get(earlier_node, 0) + 1
             return earlier_node
         _item_nodes[id(self), type(key), key] = node
         return node
@@ -139,6 +140,8 @@ _NODE_TYPES = frozenset({Node})
 _MAX_SCANNED_TUPLE_LENGTH = 128
 
 _item_nodes = weakref.WeakValueDictionary[tuple[int, type, object], Node[Any]]()
+# How often `node[key]` has returned an existing node. Earlier releases created another for some.
+item_repeat_counts = weakref.WeakKeyDictionary[Node[Any], int]()
 _get_output_roots = operator.attrgetter("output_roots")
 
 

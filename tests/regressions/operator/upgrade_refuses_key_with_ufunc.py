@@ -2,7 +2,7 @@
 # marks: slow
 # case: --rolling
 # case: --argument
-# case: --numpy-index known-issue: N377
+# case: --numpy-index
 """After the upgrade, an unchanged program's idempotency key is refused as another graph (DUR8).
 
 --rolling: the graph is xarray's `rolling().mean()`, which passes `numpy.isnan`.
