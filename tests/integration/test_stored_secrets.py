@@ -78,3 +78,42 @@ def test_library_options_have_a_shell_credential_only_if_it_is_passed(cluster, i
     }
     catalog_options = {"band": "red"} | ({"api_token": 1234} if is_passed else {})
     assert json.loads(output) == [file_system_options, catalog_options]
+
+
+FILE_SYSTEM_SCRIPT = """
+import json, sys, caravel, fsspec
+from caravel.graph.compiler import compile_outputs
+
+GLOBAL = fsspec.filesystem("file", auto_mkdir=True)
+
+@caravel.task
+def read_options(*file_systems):
+    return [item.storage_options for item in (GLOBAL, *file_systems)]
+
+node = read_options.bind(fsspec.filesystem("file"), fsspec.filesystem("file", token="explicit"))
+graph = compile_outputs(node)
+data = b"".join([graph.plan.arguments, *(graph.plan.inline_blobs | graph.stored_blobs).values()])
+assert b"explicit" in data and b"from-shell" not in data
+with caravel.connect(sys.argv[1]) as client:
+    run = client.submit(node, environment_variables=json.load(sys.stdin))
+    print(json.dumps(run.result(120)))
+"""
+
+
+@pytest.mark.parametrize("is_passed", [False, True])
+def test_file_system_has_a_shell_credential_only_if_it_is_passed(cluster, is_passed):
+    credentials = {
+        "FSSPEC_FILE_TOKEN": "from-shell",
+        "FSSPEC_FILE": json.dumps({"client_kwargs": {"password": "from-shell", "region": "a"}}),
+    }
+    output = subprocess.check_output(
+        [sys.executable, "-c", FILE_SYSTEM_SCRIPT, cluster.cluster_file],
+        input=json.dumps(credentials if is_passed else {}),
+        env=os.environ | credentials,
+        text=True,
+    )
+    options = {"client_kwargs": {"region": "a"}}
+    if is_passed:
+        options = json.loads(credentials["FSSPEC_FILE"]) | {"token": "from-shell"}
+    expected = [options | {"auto_mkdir": True}, options, options | {"token": "explicit"}]
+    assert json.loads(output) == expected

@@ -21,6 +21,7 @@ from caravel.serialization.classes import (
     resolve_global_class,
 )
 from caravel.serialization.container_views import PARTIAL_VIEW_TYPES, reduce_partial_view
+from caravel.serialization.context.option_credentials import reduce_file_system
 from caravel.serialization.custom_states import reduce_custom_state
 from caravel.serialization.finalizers import guard_finalizers
 from caravel.serialization.function_values import reduce_function_value
@@ -105,6 +106,11 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         if type(value) is not types.FunctionType:
+            is_file_system = (
+                references is not None and type(type(value)).__module__ == "fsspec.spec"
+            )
+            if is_file_system and (reduction := reduce_file_system(value)) is not NotImplemented:
+                return reduction
             if type(value) in PARTIAL_VIEW_TYPES:
                 return reduce_partial_view(value, self.has_pickled_dict)
             is_output = references is None or self.linker is not None

@@ -1,6 +1,7 @@
 """Finds the credentials that libraries copy from the environment into their options."""
 
 import os
+import pickle
 import re
 import sys
 from collections.abc import Callable, Collection, Iterator
@@ -44,6 +45,28 @@ def parse_fsspec_variables(config: Any, variables: dict[str, str]) -> dict[str, 
     options: dict[str, Any] = {}
     config.set_conf_env(options, variables)
     return options
+
+
+def reduce_file_system(file_system: Any) -> Any:
+    """Omit the credentials that fsspec took from variables. A load takes them from its options."""
+    reduction = file_system.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    if reduction[0] is not sys.modules["fsspec.spec"].make_instance or not reduction[1][2]:
+        return NotImplemented
+    cls, arguments, options = reduction[1]
+    config = sys.modules["fsspec.config"]
+    variable_options = parse_fsspec_variables(config, get_process_variables())
+    items = _iterate_options(config.apply_config(cls, {}, variable_options), "")
+    credentials = [item for item in items if _CREDENTIAL_NAME.search(item[0])]
+    omitted_keys = {
+        key
+        for key, value in config.apply_config(cls, {}).items()
+        if any(item in credentials for item in _iterate_options(value, f".{key}"))
+        and options.get(key) == value
+    }
+    if not omitted_keys:
+        return NotImplemented
+    options = {key: value for key, value in options.items() if key not in omitted_keys}
+    return reduction[0], (cls, arguments, options), *reduction[2:]
 
 
 # By the module in `OPTION_TABLE`: the options that the library derives from variables.
