@@ -115,6 +115,7 @@ def test_task_with_a_spill_file_leaves_a_hung_disk(run_scenario, tmp_path, monke
         spec = harness.build_spec(lambda _: (marker_path.touch(), time.sleep(60)), [source])
         await harness.start_task(spec)
         await wait_until_async(marker_path.exists)
+        monkeypatch.setattr(harness, "has_peers", lambda: True)
         monkeypatch.setattr(disk_threads, "DISK_TIMEOUT_S", 0.0)
         monkeypatch.setattr(spill.SpillDirectory, "_write_file", lambda *_: is_repaired.wait())
         try:

@@ -156,6 +156,7 @@ FailureKind = Literal[
 
 
 STORE_UNREACHABLE_TYPE_NAME = "StoreUnreachable"
+DISK_HUNG_TYPE_NAME = "DiskHung"
 
 
 class TaskFailure(Record):

@@ -1,10 +1,13 @@
 """Transitions of a run after an attempt that produced no accepted output."""
 
-from caravel.protocol.tasks import STORE_UNREACHABLE_TYPE_NAME, TaskFailure
+from caravel.protocol.tasks import DISK_HUNG_TYPE_NAME, STORE_UNREACHABLE_TYPE_NAME, TaskFailure
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.store.runs.record import Decline, FaultCounts
 from caravel.store.runs.restores import abandon_restore
 from caravel.store.runs.run import ActiveRun
+
+# Part of version 4 of the transitions. A worker whose disk still hangs fails a repeat at once.
+HUNG_DISK_RETRY_DELAY_S = 10.0
 
 
 def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
@@ -34,6 +37,11 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
     is_upload_fault = (
         failure.kind == "worker_fault" and failure.type_name == STORE_UNREACHABLE_TYPE_NAME
     )
+    is_repeated_hang = (
+        (failure.kind, failure.type_name) == ("worker_fault", DISK_HUNG_TYPE_NAME)
+        and not is_new_fault
+        and run.context.rules.version >= 4
+    )
     if failure.kind == "declined":
         template_index = run.get_template_index(task_index)
         decline = record.declines.setdefault(template_index, Decline(failure, {}))
@@ -41,6 +49,8 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         can_retry = True
     elif is_upload_fault and not is_new_fault and run.context.rules.version >= 4:
         faults.repeated_upload_fault_count += 1  # A partition stalls a run, and never fails it.
+        can_retry = True
+    elif is_repeated_hang:  # So does a hung disk.
         can_retry = True
     elif failure.kind in ("crash", "worker_fault"):
         faults.crash_count += 1
@@ -63,6 +73,8 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         delay_s = (
             0 if failure.kind == "declined" else _compute_retry_delay_s(run, task_index, faults)
         )
+        if is_repeated_hang:
+            delay_s = max(delay_s, HUNG_DISK_RETRY_DELAY_S)
         run.request_directed_offer(task_index, delay_s)
 
 

@@ -24,7 +24,7 @@ _Result = TypeVar("_Result")
 
 @dataclasses.dataclass(slots=True)
 class _Operation:
-    outcome: asyncio.Future[Any]
+    outcome: asyncio.Future[Any] | None  # A removal has none, and is never cancelled.
     remaining_s: float  # It counts down while a thread runs the operation.
 
 
@@ -32,6 +32,7 @@ class DiskThreads:
     """No thread can be interrupted, so one overdue operation fails all others until it returns."""
 
     def __init__(self) -> None:
+        self.can_fail: Callable[[], bool] = lambda: True  # Otherwise operations wait for the disk.
         self._threads = ThreadPoolExecutor(DISK_THREAD_COUNT, "caravel-disk")
         self._operations: dict[Future[Any], _Operation] = {}
         self._overdue_futures: set[Future[Any]] = set()
@@ -41,9 +42,11 @@ class DiskThreads:
     def is_hung(self) -> bool:
         return bool(self._overdue_futures)
 
-    def submit_removal(self, function: Callable[[], None]) -> Future[None]:
-        """Queue `function` without a timeout, also while the disk hangs."""
-        return self._threads.submit(function)
+    def submit_removal(self, function: Callable[[], None], size: int) -> Future[None]:
+        """Queue `function`, also while the disk hangs. If it is overdue, other operations fail."""
+        future = self._threads.submit(function)
+        self._track_operation(future, None, size)
+        return future
 
     def run_operation(
         self, function: Callable[[], _Result], size: int, on_end: Callable[[], None]
@@ -51,17 +54,12 @@ class DiskThreads:
         """The result may be a `TimeoutError`. `on_end` is called once `function` cannot run."""
         loop = asyncio.get_running_loop()
         outcome: asyncio.Future[_Result] = loop.create_future()
-        if self.is_hung:
+        if self.is_hung and self.can_fail():
             on_end()
             outcome.set_exception(_build_timeout_error())
             return outcome
-        future = self._threads.submit(function)
-        self._operations[future] = _Operation(outcome, DISK_TIMEOUT_S + size / MIN_DISK_SIZE_PER_S)
-        self._timer = self._timer or loop.call_later(CHECK_INTERVAL_S, self._check_operations)
 
         def finish_operation(result: asyncio.Future[_Result]) -> None:
-            del self._operations[future]
-            self._overdue_futures.discard(future)
             on_end()
             error = None if result.cancelled() else result.exception()
             if outcome.done():
@@ -73,8 +71,23 @@ class DiskThreads:
             else:
                 outcome.set_result(result.result())
 
-        asyncio.wrap_future(future).add_done_callback(finish_operation)
+        future = self._threads.submit(function)
+        self._track_operation(future, outcome, size).add_done_callback(finish_operation)
         return outcome
+
+    def _track_operation(
+        self, future: Future[_Result], outcome: asyncio.Future[_Result] | None, size: int
+    ) -> asyncio.Future[_Result]:
+        def remove_operation(result: asyncio.Future[_Result]) -> None:
+            del self._operations[future]
+            self._overdue_futures.discard(future)
+
+        loop = asyncio.get_running_loop()
+        self._operations[future] = _Operation(outcome, DISK_TIMEOUT_S + size / MIN_DISK_SIZE_PER_S)
+        self._timer = self._timer or loop.call_later(CHECK_INTERVAL_S, self._check_operations)
+        result = asyncio.wrap_future(future)
+        result.add_done_callback(remove_operation)
+        return result
 
     def close(self) -> None:
         if self._timer is not None:
@@ -88,11 +101,13 @@ class DiskThreads:
             if operation.remaining_s < 0:
                 self._overdue_futures.add(future)
         if self.is_hung and not was_hung:
-            logger.error("the spill disk hangs; tasks that need it will run on other workers")
+            logger.error("the spill disk hangs; tasks that need it wait, or run on other workers")
+        if self.is_hung and self.can_fail():
             for future, operation in self._operations.items():
-                future.cancel()
-                if not operation.outcome.done():
-                    operation.outcome.set_exception(_build_timeout_error())
+                if operation.outcome is not None:
+                    future.cancel()
+                    if not operation.outcome.done():
+                        operation.outcome.set_exception(_build_timeout_error())
         if self._operations:
             loop = asyncio.get_running_loop()
             self._timer = loop.call_later(CHECK_INTERVAL_S, self._check_operations)

@@ -27,8 +27,12 @@ PROBE_INTERVAL_S = 5.0
 _Result = TypeVar("_Result")
 
 
+class DiskHungError(StorageFullError):
+    """Unlike a full disk, this does not last."""
+
+
 def _remove_file(path: str) -> None:
-    with contextlib.suppress(FileNotFoundError):
+    with contextlib.suppress(OSError):  # The next start of the worker removes what remains.
         os.unlink(path)
 
 
@@ -111,6 +115,8 @@ class SpillDirectory:
                 file.release()
 
     def build_error(self, size: int, error: OSError) -> StorageFullError:
+        if isinstance(error, TimeoutError):
+            return DiskHungError(f"cannot write to directory={self._directory}: {error.strerror}")
         return StorageFullError(
             f"an object of size={size} fits neither in the worker's memory nor in "
             f"directory={self._directory}, which holds spilled_size={self.size - size} "
@@ -156,6 +162,7 @@ class SpillDirectory:
         assert buffer.path is not None
         self.size -= buffer.size
         if not self._is_closed:
-            removal = self.threads.submit_removal(functools.partial(_remove_file, buffer.path))
+            remove = functools.partial(_remove_file, buffer.path)
+            removal = self.threads.submit_removal(remove, buffer.size)
             self._removals.add(removal)
             removal.add_done_callback(self._removals.discard)

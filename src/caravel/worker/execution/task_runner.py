@@ -23,13 +23,20 @@ from caravel.protocol.limits import (
     MIB,
 )
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
+from caravel.protocol.tasks import (
+    DISK_HUNG_TYPE_NAME,
+    OutputReference,
+    TaskFailure,
+    TaskOutput,
+    TaskSpec,
+)
 from caravel.store.blobs.client import BlobClient
 from caravel.transport.credentials import Credentials
 from caravel.transport.listener import Listener
 from caravel.worker.data.arena import round_to_pages
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.plane import DataPlane
+from caravel.worker.data.spill import DiskHungError
 from caravel.worker.execution.blob_cache import BlobCache
 from caravel.worker.execution.blob_faults import (
     BlobFaultDetector,
@@ -77,6 +84,7 @@ class TaskRunner:
             listener, credentials, worker_id, settings.memory_limit, settings.directory, blob_client
         )
         self._store = self.data_plane.store
+        self._store.spill.threads.can_fail = lambda: self.events.has_peers()
         self._blob_client = blob_client
         self._worker_id = worker_id
         self._faults = BlobFaultDetector(blob_client, lambda x: self.events.get_shard_period(x))
@@ -440,7 +448,7 @@ class TaskRunner:
                     break
             message = f"the task uses a spill file, and its worker's disk hangs: {error.strerror}"
             self._pool.abort_execution(execution, TaskFailure("cancelled", "TimeoutError", message))
-            failure = TaskFailure("worker_fault", "TimeoutError", message)
+            failure = TaskFailure("worker_fault", DISK_HUNG_TYPE_NAME, message)
             self.events.handle_task_failure(execution.spec, failure)
 
         if execution.disk_monitor is None:
@@ -511,4 +519,5 @@ def _needs_upload(spec: TaskSpec, output: TaskOutput) -> bool:
 
 
 def _build_storage_failure(error: StorageFullError) -> TaskFailure:
-    return TaskFailure("worker_fault", type(error).__name__, str(error))
+    type_name = DISK_HUNG_TYPE_NAME if isinstance(error, DiskHungError) else type(error).__name__
+    return TaskFailure("worker_fault", type_name, str(error))
