@@ -12,3 +12,7 @@ and skips the orphan delay.
 **Tests.** `large_deletion_leaks_blobs.py`, and the test of N15.
 
 **Cost.** Such a scan can make an upload in progress repeat.
+
+**A later gap.** `test_large_deletion_keeps_uploads_valid_and_leaves_no_blob` timed out once in CI. An ordinary scan that ran between an
+epoch and its late sweep had queued the blobs as uploads, which the later scan then spared for 10 minutes. The finds of a scan now have
+their own queue. `test_scan_during_a_late_sweep_delays_no_missed_deletion` forces that order.

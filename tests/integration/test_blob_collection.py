@@ -137,3 +137,17 @@ async def test_large_deletion_keeps_uploads_valid_and_leaves_no_blob(
         for lock in locks:
             lock.release()
         await wait_until_async(lambda: not any(map(shard.count_copies, blobs)))
+
+
+@run_in_event_loop
+async def test_scan_during_a_late_sweep_delays_no_missed_deletion(tmp_path, few_tombstones):
+    blobs = dict(map(generate_blob, [100] * 30))
+    async with open_blob_shard(tmp_path) as shard:
+        await shard.save_blobs(blobs)
+        await wait_until_async(lambda: sum(map(shard.count_copies, blobs)) == 3 * len(blobs))
+        late_service = shard.replicas[2].service
+        async with late_service._sweeper._lock:
+            shard.release_blobs(list(blobs))
+            await wait_until_async(lambda: list_collected_ids(shard) == blobs.keys())
+            await late_service._scan_for_orphans()
+        await wait_until_async(lambda: not any(map(shard.count_copies, blobs)))

@@ -45,6 +45,8 @@ class BlobCollector:
         self._get_peer_links = get_peer_links
         self._released = DelayQueue(0.0, lambda: on_overflow(True))
         self._unclaimed = DelayQueue(ORPHAN_DELAY_S, lambda: on_overflow(False))
+        # Separate from `_unclaimed`, since a scan also finds blobs whose deletion is overdue.
+        self._scanned = DelayQueue(ORPHAN_DELAY_S, lambda: on_overflow(False))
         self._unconfirmed = DelayQueue(RETRY_DELAY_S, lambda: on_overflow(True))
         self._requested = DelayQueue(0.0, lambda: None)  # Their senders repeat them.
         self._revocation_id = 0
@@ -58,6 +60,10 @@ class BlobCollector:
         """Add stored blobs that an entry may be about to reference."""
         self._unclaimed.add_ids(blob_ids)
 
+    def add_scanned(self, blob_ids: Collection[BlobId]) -> None:
+        """Add unreferenced blobs of unknown age. `add_overdue` can still expedite them."""
+        self._scanned.add_ids([item for item in blob_ids if item not in self._unclaimed])
+
     def add_overdue(self, blob_ids: Collection[BlobId]) -> None:
         """Add unreferenced blobs whose deletion this replica may have missed.
 
@@ -66,7 +72,8 @@ class BlobCollector:
         self._unconfirmed.add_ids([item for item in blob_ids if item not in self._unclaimed])
 
     def discard_candidates(self, blob_ids: Collection[BlobId]) -> None:
-        for queue in (self._released, self._unclaimed, self._unconfirmed, self._requested):
+        queues = self._released, self._unclaimed, self._scanned, self._unconfirmed, self._requested
+        for queue in queues:
             queue.discard_ids(blob_ids)
 
     def handle_request(self, request: RequestCollection) -> None:
@@ -110,6 +117,7 @@ class BlobCollector:
             # The leader applies the same release, so a follower first waits for its epoch.
             self._propose_batches(self._released, is_known_to_leader=True),
             self._propose_batches(self._unclaimed, is_known_to_leader=False),
+            self._propose_batches(self._scanned, is_known_to_leader=False),
             self._propose_batches(self._unconfirmed, is_known_to_leader=False),
             self._propose_requests(),
             self._advance_logged_epoch(),

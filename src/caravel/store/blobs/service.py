@@ -254,7 +254,7 @@ class BlobService:
     async def _scan_for_orphans(self) -> None:
         """A listing is foreign input, so no error in one ends the replica or hides the others."""
         is_overdue, self._has_missed_deletions = self._has_missed_deletions, False
-        add_ids = self._collector.add_overdue if is_overdue else self._collector.add_unclaimed
+        add_ids = self._collector.add_overdue if is_overdue else self._collector.add_scanned
         failed_count = 0
         for partition_index in range(PARTITION_COUNT):
             try:
