@@ -116,3 +116,18 @@ def test_reads_pause_only_between_partial_batches_of_long_tasks(
         assert pauses_s == [batcher_module.MAX_ROUND_INTERVAL_S] * is_paused
 
     uvloop.run(run_scenario())
+
+
+def test_hold_that_resumes_after_one_proposal_releases_a_small_batch(monkeypatch):
+    async def run_scenario():
+        leader = Leader(monkeypatch, 1)
+        batcher = leader.batcher
+        batcher.on_proposal = lambda: batcher.set_task_hold(True)
+        batcher.set_task_hold(True)
+        await leader.commit_tasks([60.0] * 2000)
+        commands = batcher.held_commands.copy()
+        batcher.set_task_hold(False)
+        assert leader.entry_sizes == [64]
+        assert list(map(id, batcher.held_commands)) == list(map(id, commands[64:]))
+
+    uvloop.run(run_scenario())

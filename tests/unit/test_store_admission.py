@@ -77,3 +77,11 @@ def test_returned_graphs_lock_no_light_user_out_and_are_bounded(tmp_path):
     admission.admit_run("light", "bob", PLAN)
     assert admission.describe_excess("light", PLAN) is None
     assert count_admitted_runs(admission, "ada") == 0
+
+
+def test_plan_that_a_majority_has_no_room_for_is_refused(tmp_path):
+    admission = AdmissionControl(tmp_path, lambda: 0)
+    admission.is_majority_full = lambda pending_size: pending_size > 10_000
+    admission.admit_run("small", "ada", PLAN)
+    with pytest.raises(ClusterOverloadedError, match=r"majority.*caravel delete"):
+        admission.admit_run("large", "ada", build_plan(task_count=20_000))

@@ -7,9 +7,9 @@ from pathlib import Path
 import msgspec
 
 from caravel.file_system import require_free_space
-from caravel.protocol.limits import MIN_FREE_LOG_DISK_SIZE
 from caravel.protocol.versions import remove_format_version
 from caravel.store.history.run_history import RunHistory
+from caravel.store.sqlite_space import compute_reserve_size
 from caravel.store.state import ShardSnapshot
 
 SNAPSHOT_FORMAT_VERSION = 1
@@ -24,7 +24,8 @@ async def write_snapshot(
     """Write `snapshot` and sync the history, after which the log may be truncated."""
     data = bytearray([SNAPSHOT_FORMAT_VERSION])
     msgspec.msgpack.Encoder().encode_into(await snapshot, data, len(data))
-    await asyncio.to_thread(require_free_space, directory, len(data) + MIN_FREE_LOG_DISK_SIZE)
+    required_size = len(data) + compute_reserve_size(len(data))
+    await asyncio.to_thread(require_free_space, directory, required_size)
     await asyncio.to_thread((directory / STATE_FILE_NAME).write_bytes, data)
     await history.sync()
 

@@ -33,10 +33,14 @@ def suppress_full_disk_error() -> Iterator[None]:
             raise
 
 
+def compute_reserve_size(write_size: int) -> int:
+    """Return the space that a write leaves to deletions, and to log entries that are in flight."""
+    return write_size and max(min(write_size, _MAX_STEP_SIZE), MIN_FREE_LOG_DISK_SIZE)
+
+
 def has_room(path: Path, write_size: int) -> bool:
     """A write needs its size twice, until its checkpoint. It must leave room for a deletion."""
-    reserve_size = write_size and max(min(write_size, _MAX_STEP_SIZE), MIN_FREE_LOG_DISK_SIZE)
-    return shutil.disk_usage(path.parent).free >= 2 * write_size + reserve_size
+    return shutil.disk_usage(path.parent).free >= 2 * write_size + compute_reserve_size(write_size)
 
 
 def truncate_wal(connection: sqlite3.Connection) -> bool:

@@ -1,7 +1,7 @@
 # requires: root unshare
-# marks: slow intermittent
+# marks: slow
 # case: --equal-disks
-# case: --large-leader-disk known-issue: N354
+# case: --large-leader-disk
 """Saved runs fill the disks with log, every replica exits, and no run can be deleted (STO9, STO10).
 
 The runs have 112 MB of outputs of 4 kB, and each disk has 200 MB. Their commits continue while the

@@ -63,6 +63,7 @@ class AdmissionControl:
         self.refusal_count = 0
         self.on_disk_full: Callable[[], None] = lambda: None
         self.describe_omission: Callable[[], str | None] = lambda: None
+        self.is_majority_full: Callable[[int], bool] = lambda pending_size: False
         self._directory = directory
         self._get_unwritten_size = get_unwritten_size
         self._capacity = capacity
@@ -76,6 +77,13 @@ class AdmissionControl:
             raise self._record_refusal(reason, RETRY_AFTER_S)
         self._check_disk()
         usage = _measure_plan(plan)
+        # The followers' disks may be smaller than the leader's, and the plan enters their logs.
+        if self.is_majority_full(self._get_unwritten_size() + (plan_size := usage["plan_size"])):
+            raise self._record_refusal(
+                f"a majority of the store's disks is too full for {plan_size=}; free space with "
+                "`caravel delete`",
+                DISK_RETRY_AFTER_S,
+            )
         user_usage = self._usage_by_user.get(user, Counter())
         for resource, limit in self._capacity.items():
             total = self._total_usage[resource]

@@ -45,6 +45,8 @@ MAX_TIMED_PIPELINE_DEPTH = 7
 OVERLOADED_ROUND_DURATION_S = 0.1
 MAX_BATCH_COMMAND_COUNT = 1024
 MAX_BATCH_SIZE = 4 * MIB
+RESUMED_BATCH_COMMAND_COUNT = 64  # Of the first batch after a hold. Each later one doubles it.
+HOLD_WARNING_INTERVAL_S = 10.0
 # A round costs as much CPU as dozens of commands. A commit therefore waits for further commands,
 # counted from the start of the previous round: for a fraction of the mean task duration, and at
 # most a larger fraction of its own task's.
@@ -72,7 +74,10 @@ class CommandBatcher:
         self.queued_commands: list[Command] = []
         self.proposed_batches: deque[Batch] = deque()  # In log order.
         self.proposed_size = 0  # Of all entries so far.
-        self._held_commands: list[Command] | None = None
+        self.held_commands: list[Command] = []
+        self.on_proposal: Callable[[], None] = lambda: None  # Not called during a hold.
+        self._is_held = False
+        self._next_warning_time = 0.0
         self.pause_reads: Callable[[float], None] = lambda duration_s: None
         self._prompt_read_deadline = 0.0
         self._raft = raft
@@ -92,23 +97,29 @@ class CommandBatcher:
         self._timer: asyncio.Handle | None = None
 
     def describe_task_hold(self) -> str | None:
-        return None if self._held_commands is None else _HOLD_REASON
+        return _HOLD_REASON if self._is_held else None
 
     def set_task_hold(self, is_held: bool) -> None:
         """While `is_held`, the commands about tasks and workers wait, and keep their order."""
-        if is_held and self._held_commands is None:
-            logger.warning(_HOLD_REASON)
+        was_held, self._is_held = self._is_held, is_held
+        if is_held and not was_held:
+            if (now := time.monotonic()) >= self._next_warning_time:
+                self._next_warning_time = now + HOLD_WARNING_INTERVAL_S
+                logger.warning(_HOLD_REASON)
             queue = self.queued_commands
-            self._held_commands = [item for item in queue if type(item) not in _UNHELD_TYPES]
+            self.held_commands += [item for item in queue if type(item) not in _UNHELD_TYPES]
             queue[:] = [item for item in queue if type(item) in _UNHELD_TYPES]
-        elif not is_held and self._held_commands is not None:
-            commands, self._held_commands = self._held_commands, None
+        elif was_held and not is_held:
+            # A full batch could take most of the space that ended the hold.
+            self._max_command_count = min(self._max_command_count, RESUMED_BATCH_COMMAND_COUNT)
+            commands = self.held_commands.copy()
+            self.held_commands.clear()
             for command in commands:
                 self.add_command(command)
 
     def add_command(self, command: Command) -> None:
-        if self._held_commands is not None and type(command) not in _UNHELD_TYPES:
-            self._held_commands.append(command)
+        if self._is_held and type(command) not in _UNHELD_TYPES:
+            self.held_commands.append(command)
             return
         if type(command) is CommitTask:
             command = check_commit(command)
@@ -231,6 +242,8 @@ class CommandBatcher:
                 ):
                     self.pause_reads(min(self._mean_interval_s, MAX_ROUND_INTERVAL_S))
                 self._round_interval_s = math.inf
+            if not self._is_held:
+                self.on_proposal()
 
     def close(self) -> None:
         self._is_closed = True

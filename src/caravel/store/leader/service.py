@@ -68,8 +68,15 @@ class LeaderService:
             disk = shutil.disk_usage(directory)
             allowances.record_disks([DiskSpace(disk.free, disk.total)])
         self._disks = DiskMonitor(
-            directory, shard_index, get_shards, raft.credentials, allowances.record_disks
+            directory,
+            shard_index,
+            get_shards,
+            raft.credentials,
+            lambda: self.batcher.proposed_size,
+            allowances.record_disks,
         )
+        self.admission.is_majority_full = self._disks.is_majority_full
+        self.batcher.on_proposal = self._handle_proposal
         self._history = state.history
         self._raft = raft
         self._disk_watchdog = DiskWatchdog(raft, state.history)
@@ -90,8 +97,6 @@ class LeaderService:
         self._schedule_tick()
 
     def handle_effects(self, effects: BatchEffects) -> None:
-        if self.batcher.proposed_size >= self._checked_size + DISK_CHECK_INTERVAL_SIZE:
-            self._check_disk_space()
         self.batcher.propose_batches()
         self.workers.handle_effects(effects)
         for request_id, outcome in effects.outcomes:
@@ -114,18 +119,22 @@ class LeaderService:
         """Let another replica lead, so that one full or hung disk does not stop the shard."""
         if (now := time.monotonic()) >= self._next_transfer_time:
             self._next_transfer_time = now + FULL_DISK_TRANSFER_INTERVAL_S
-            for indices in (*self._disks.list_full_replicas(self._history.unwritten_size), []):
+            for indices in self._disks.list_unfit_replicas(self._history.unwritten_size):
                 if self._raft.transfer_leadership_avoiding(indices):
                     return
+
+    def _handle_proposal(self) -> None:
+        if self.batcher.proposed_size >= self._checked_size + DISK_CHECK_INTERVAL_SIZE:
+            self._check_disk_space()
 
     def _check_disk_space(self) -> None:
         """Keep the last space for cancellations and deletions. A full log ends its replica."""
         self._checked_size = self.batcher.proposed_size
         unwritten_size = self._history.unwritten_size
-        is_majority_full = self._disks.is_majority_full(unwritten_size)
-        is_full = is_majority_full or self._disks.is_own_disk_full(unwritten_size)
-        self.batcher.set_task_hold(is_full)
-        if is_full and not is_majority_full:
+        is_own_disk_full = self._disks.is_own_disk_full(unwritten_size)
+        is_held = is_own_disk_full or self._disks.must_hold_commits(unwritten_size)
+        self.batcher.set_task_hold(is_held)
+        if is_own_disk_full and not self._disks.is_majority_full(unwritten_size):
             self._transfer_leadership()
 
     def _handle_peer_message(self, message: LeaderMessage) -> None:

@@ -239,7 +239,8 @@ class WorkerGateway:
         self._shards = self._get_shards()
 
     def _resume_sessions(self) -> None:
-        has_room = len(self._batcher.queued_commands) < MAX_QUEUED_COMMAND_COUNT
+        command_count = len(self._batcher.queued_commands) + len(self._batcher.held_commands)
+        has_room = command_count < MAX_QUEUED_COMMAND_COUNT
         for session in self._paused_sessions:
             session.silent_tick_count = 0
             if has_room:
@@ -250,6 +251,7 @@ class WorkerGateway:
     def _start_session(self, connection: Connection, registration: Register) -> None:
         worker_id = registration.worker_id
         add_command, queue = self._batcher.add_command, self._batcher.queued_commands
+        held_commands = self._batcher.held_commands
 
         def handle_message(message: WorkerToStore) -> None:
             session.silent_tick_count = 0
@@ -258,7 +260,8 @@ class WorkerGateway:
                 self._handle_unlogged_message(session, message)
             else:
                 # A close would lose the results, and the next connection would resend everything.
-                if len(queue) >= MAX_QUEUED_COMMAND_COUNT and session not in self._paused_sessions:
+                is_queue_full = len(queue) + len(held_commands) >= MAX_QUEUED_COMMAND_COUNT
+                if is_queue_full and session not in self._paused_sessions:
                     self._paused_sessions[session] = None
                     connection.pause_reading()
                 if type(message) is CommitTask:
