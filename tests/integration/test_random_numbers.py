@@ -4,6 +4,7 @@ import collections
 import random
 import subprocess
 import sys
+import types
 
 import dask
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 from scipy import stats
 
 import caravel
+from caravel.graph.sent_generators import SentGenerators
 from caravel.protocol.plan import build_task_seed
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.twister_seeds import has_chosen_seed
@@ -268,6 +270,42 @@ def test_generator_that_is_seeded_again_repeats_its_draws(client, create_generat
     for _ in range(2):
         generator.seed(1)
         assert client.submit(draw_from_generator.bind(generator)).result(60) == generator.random()
+
+
+@pytest.mark.parametrize("is_in_function", [False, True])
+@pytest.mark.parametrize(
+    ("statement", "is_seeding"),
+    [
+        ("RNG.seed(0)", True),
+        ("RNG.seed(*[0])", True),
+        ("RNG.seed(a=0)", True),
+        ("(RNG\n.seed(0))", True),
+        ("(model\n.random\n.seed(\n0))", True),
+        ("model.random.seed(0)", True),
+        ("[RNG][0].seed(0)", True),
+        ("settings.random.seed(0)", True),
+        ("random.seed(model.seed)", False),
+        ("np.random.seed(0)", False),
+        ("seed = int(model.seed)", False),
+    ],
+)
+def test_only_a_call_of_seed_exempts_a_sent_generator(
+    monkeypatch, statement, is_seeding, is_in_function
+):
+    settings = types.ModuleType("sweep_settings")
+    generator = settings.RNG = settings.random = random.Random(0)
+    settings.model = types.SimpleNamespace(random=generator, seed=1)
+    monkeypatch.setitem(sys.modules, settings.__name__, settings)
+    body = f"{statement}; records.append(SentGenerators())"
+    source = (
+        "import random, numpy as np, sweep_settings as settings\n"
+        "from sweep_settings import RNG, model\n"
+        + (f"def main(): {body}\nmain()" if is_in_function else body)
+    )
+    records = []
+    exec(source, {"__name__": "__main__", "SentGenerators": SentGenerators, "records": records})
+    records[0].add_generator(draw_from_generator.bind(generator), generator, 0)
+    assert bool(records[0].added_keys) != is_seeding
 
 
 @pytest.mark.parametrize("chain_length", range(7, 12))

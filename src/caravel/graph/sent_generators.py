@@ -18,7 +18,7 @@ from typing import Any
 from caravel.graph.nodes import Node
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT, MAX_SENT_GENERATOR_COUNT
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
 
 _SEEDING_NAMES = frozenset({"bit_generator", "manual_seed", "seed", "set_state", "setstate"})
 
@@ -37,7 +37,8 @@ class SentGenerators:
             name
             for frame, _ in traceback.walk_stack(inspect.currentframe())
             if get_module_kind(frame.f_globals.get("__name__", "")) in USER_KINDS
-            for name in _list_seeding_names(frame.f_code)
+            for name, path in _list_seeding_uses(frame.f_code)
+            if not _is_global_generator_module(frame.f_globals, path)
         }
 
     def add_generator(self, node: Node[Any], generator: object, state_key: int) -> bool:
@@ -58,19 +59,40 @@ class SentGenerators:
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def _list_seeding_names(code: types.CodeType) -> list[str]:
-    """Omit a variable or an attribute named `seed`, and the functions of the global generators."""
+def _list_seeding_uses(code: types.CodeType) -> list[tuple[str, list[str]]]:
+    """Return each seeding name, with the path of its owner if that starts at a global.
+
+    `seed` counts only if it is called, since many settings have that name.
+    """
     if _SEEDING_NAMES.isdisjoint(code.co_names):
         return []
-    instructions = (item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG")
-    return [
-        item.argval
-        for owner, item in itertools.pairwise(instructions)
-        if item.opname in ("LOAD_ATTR", "LOAD_METHOD")
-        and item.argval in _SEEDING_NAMES
-        and owner.argval not in ("random", "torch")
-        and (item.argval != "seed" or item.opname == "LOAD_METHOD" or "NULL" in item.argrepr)
-    ]
+    instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+    # The opcodes of a call vary, but it starts where its callee does, if that is on one line.
+    call_starts = {_get_start(item) for item in instructions if item.opname.startswith("CALL")}
+    uses, path = [], list[str]()
+    for previous, item in itertools.pairwise(instructions):
+        if item.opname not in ("LOAD_ATTR", "LOAD_METHOD"):
+            path = [item.argval] if item.opname in ("LOAD_GLOBAL", "LOAD_NAME") else []
+            continue
+        may_be_called = (start := _get_start(item)) in call_starts
+        may_be_called |= start[0] != _get_start(previous)[0]
+        if item.argval in _SEEDING_NAMES and (item.argval != "seed" or may_be_called):
+            uses.append((item.argval, path))
+        path = path and [*path, item.argval]
+    return uses
+
+
+def _get_start(instruction: dis.Instruction) -> tuple[int | None, int | None]:
+    positions = instruction.positions or dis.Positions()
+    return positions.lineno, positions.col_offset
+
+
+def _is_global_generator_module(namespace: dict[str, Any], path: list[str]) -> bool:
+    for name in path:
+        if not issubclass(type(module := namespace.get(name)), types.ModuleType):
+            return False
+        namespace = get_namespace(module)
+    return bool(path) and namespace.get("__name__") in ("numpy.random", "random", "torch")
 
 
 @contextlib.contextmanager
