@@ -92,6 +92,9 @@ class RunnerHarness:
     def reserve_upload(self, run_id, size, queued_size):
         return False
 
+    def request_upload(self, spec, size, on_answer):
+        return False
+
     def confirm_run(self, spec, on_answer):
         on_answer(True)
 

@@ -85,6 +85,7 @@ class Heartbeat(Message):
     held_outputs: dict[RunId, list[int]] = {}
     # The tasks that wait for `RunConfirmed`. See `RunOwnership`.
     checked_tasks: dict[RunId, list[int]] = {}
+    requested_upload_size: int = 0  # The `upload_allowance` that waiting outputs need.
 
 
 class Delegation(Record):
@@ -250,6 +251,7 @@ class Ownership(Message):
     has_peers: bool = True  # Another worker could take its tasks and outputs.
     # The bytes of unverified outputs that the worker may store until the next reply.
     upload_allowance: int = 0
+    max_upload_request_size: int = 0  # A larger `requested_upload_size` would be refused.
 
 
 class Membership(Message):

@@ -99,7 +99,7 @@ class WorkerGateway:
         self.suspicion_count = 0
         self.describe_excess: Callable[[RunId, Plan], str | None] = lambda run_id, plan: None
         self.on_activity: Callable[[], None] = lambda: None
-        self.compute_upload_allowance: Callable[[int], int] = lambda worker_count: 0
+        self.compute_upload_allowance: Callable[[int, int], tuple[int, int]] = lambda *_: (0, 0)
         self._state = state
         self._batcher = batcher
         self._writes = DeferredWrites(batcher.queued_commands)
@@ -348,7 +348,11 @@ class WorkerGateway:
         ownership = build_ownership(self._state, self.hints, session)
         peer_count = len(session.group.sessions) - session.is_available
         ownership.has_peers = bool(peer_count or self.registry.previous_worker_count)
-        ownership.upload_allowance = self.compute_upload_allowance(len(self.registry.sessions))
+        ownership.upload_allowance, ownership.max_upload_request_size = (
+            self.compute_upload_allowance(
+                len(self.registry.sessions), session.heartbeat.requested_upload_size
+            )
+        )
         self._writes.send_ownership(session, ownership)
 
     def _close_silent_connections(self) -> None:

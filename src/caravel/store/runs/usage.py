@@ -11,6 +11,10 @@ from caravel.store.runs.record import Commit, RunRecord
 _MAX_SLOT_S = 1e20
 
 
+def get_uncommitted_slot_s(record: RunRecord) -> float:
+    return clamp_time(record.uncommitted_slot_s, _MAX_SLOT_S)
+
+
 def _list_executions(record: RunRecord) -> tuple[list[Commit | None], Iterator[int]]:
     """Return by task index its commit, unless it was reused, and its slot count."""
     cpu_counts = [template.cpu_count for template in record.plan.templates]
@@ -36,7 +40,7 @@ def count_held_slots(record: RunRecord, sorted_times: list[float]) -> float:
         if commit
     )
     # The record has only the total duration of failed and cancelled attempts.
-    if slot_s := clamp_time(record.uncommitted_slot_s, _MAX_SLOT_S):
+    if slot_s := get_uncommitted_slot_s(record):
         usage = compute_run_usage(record)
         if (span_s := usage.ended_at - usage.started_at) > 0:
             slot_count += slot_s / span_s * count_times(usage.started_at, usage.ended_at)
@@ -48,7 +52,7 @@ def compute_run_usage(record: RunRecord) -> RunUsage:
     # A task becomes ready in the log entry of its last input's commit, or of the submission.
     entry_times: dict[int | None, float]
     entry_times = {commit.log_index: commit.committed_at for commit in commits if commit}
-    task_count, slot_s, wait_s = 0, clamp_time(record.uncommitted_slot_s, _MAX_SLOT_S), 0.0
+    task_count, slot_s, wait_s = 0, get_uncommitted_slot_s(record), 0.0
     submitted_at = record.submitted_at
     for commit, ready_index, cpu_count in zip(
         commits, record.ready_indices, cpu_counts, strict=True

@@ -299,8 +299,7 @@ class TaskRunner:
             return
         spec.is_durable |= reply.needs_checkpoint
         if not (reply.is_stable or reply.is_graph or spec.is_durable):
-            queued_size = self._upload_sizes[get_shard_index(spec.run_id)]
-            spec.is_durable = self.events.reserve_upload(spec.run_id, reply.size, queued_size)
+            spec.is_durable = self._reserve_upload(spec, output)
         key = (spec.run_id, spec.task_index, reply.digest)
         # Once it is uploaded, the local copy of a durable output is only a cache.
         is_primary = not _needs_upload(spec, output)
@@ -488,8 +487,29 @@ class TaskRunner:
         if _needs_upload(spec, output):
             self.upload_output(spec, output)
             self.events.handle_slot_released(spec)
+        elif output.is_unverified and self._request_upload(spec, output):
+            self.events.handle_slot_released(spec)
         else:
             self.events.handle_task_success(spec, output)
+
+    def _reserve_upload(self, spec: TaskSpec, output: TaskOutput) -> bool:
+        queued_size = self._upload_sizes[get_shard_index(spec.run_id)]
+        return self.events.reserve_upload(spec.run_id, output.size, queued_size)
+
+    def _request_upload(self, spec: TaskSpec, output: TaskOutput) -> bool:
+        """The output exceeds this worker's share. It is a primary object until the answer."""
+
+        def handle_answer() -> None:
+            if self._reserve_upload(spec, output):
+                spec.is_durable = True
+                self._store.mark_consumed(spec.run_id, [spec.task_index])
+                self._store.mark_awaited((spec.run_id, spec.task_index, output.digest))
+                self.upload_output(spec, output)
+            else:
+                self.events.handle_task_success(spec, output)
+
+        size = output.size + self._upload_sizes[get_shard_index(spec.run_id)]
+        return self.events.request_upload(spec, size, handle_answer)
 
     async def _upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         attempt = functools.partial(attempt_upload, self._store, self._blob_client, spec, output)

@@ -209,6 +209,14 @@ class Dispatcher:
             allowances[shard_index] -= size
         return has_room
 
+    def request_upload(self, spec: TaskSpec, size: int, on_answer: Callable[[], None]) -> bool:
+        max_size = self._state.max_upload_request_sizes[get_shard_index(spec.run_id)]
+        if size > max_size or not (task := self._find_task(spec)):
+            return False
+        task.requested_upload_size = size
+        self.check_ownership(spec, lambda _: on_answer())
+        return True
+
     def confirm_run(self, spec: TaskSpec, on_answer: Callable[[bool], None]) -> None:
         def handle_answer(is_owner: bool) -> None:
             task = self._find_task(spec)

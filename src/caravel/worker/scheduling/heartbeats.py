@@ -199,6 +199,10 @@ class HeartbeatExchange:
         for _, spec, _ in self._confirmations:
             if get_shard_index(spec.run_id) == shard_index:
                 heartbeat.checked_tasks.setdefault(spec.run_id, []).append(spec.task_index)
+                if (run := state.runs.get(spec.run_id)) and (
+                    task := run.tasks.get(spec.task_index)
+                ):
+                    heartbeat.requested_upload_size += task.requested_upload_size
         self._host.send_to_store(shard_index, heartbeat)
 
     def _list_held_outputs(self, runs: list[LocalRun], is_complete: bool) -> dict[RunId, list[int]]:
@@ -227,6 +231,7 @@ class HeartbeatExchange:
         state, shard = self._state, self._shards[shard_index]
         shard.is_awaiting_reply = shard.is_new_connection = False
         state.upload_allowances[shard_index] = ownership.upload_allowance
+        state.max_upload_request_sizes[shard_index] = ownership.max_upload_request_size
         state.has_peers = ownership.has_peers
         for run_id in ownership.finished_run_ids:
             if run := state.runs.get(run_id):

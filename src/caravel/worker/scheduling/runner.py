@@ -20,6 +20,12 @@ class RunnerListener(Protocol):
     def reserve_upload(self, run_id: RunId, size: int, queued_size: int) -> bool:
         """Return whether the run's shard has room for an output that need not be durable."""
 
+    def request_upload(self, spec: TaskSpec, size: int, on_answer: Callable[[], None]) -> bool:
+        """Ask the shard for an allowance of `size`, or return False if it has no such room.
+
+        A run's end calls nothing.
+        """
+
     def confirm_run(self, spec: TaskSpec, on_answer: Callable[[bool], None]) -> None:
         """Tell `on_answer` whether this worker owns `spec`, by the reply to a later heartbeat.
 

@@ -64,6 +64,7 @@ class WorkerState:
         self.suspended_shard_indices: set[int] = set()
         self.suspension_counts: Counter[int] = Counter()  # By shard index.
         self.upload_allowances: Counter[int] = Counter()  # Likewise. See `Ownership`.
+        self.max_upload_request_sizes: Counter[int] = Counter()  # Likewise.
         self.has_peers = False  # By the latest `Ownership`.
         self._sequence_numbers = itertools.count()
 

@@ -128,6 +128,7 @@ class LocalTask(msgspec.Struct, eq=False):
     state: TaskState = ABSENT
     started_at: float = 0.0
     finished_at: float = 0.0
+    requested_upload_size: int = 0  # See `RunnerListener.request_upload`.
     run_wait_at: float = -math.inf  # See `RunnerListener.handle_run_wait`.
     start_due_at: float = math.inf  # By the first estimate of its wait for a slot.
     inputs_due_at: float = 0.0

@@ -18,6 +18,7 @@ from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.urgency import UserBacklogs
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.runs.table import RunTable
+from caravel.store.runs.usage import get_uncommitted_slot_s
 
 # Until a function has run. Spreading short tasks costs less than keeping long ones together.
 INITIAL_ESTIMATE = TaskEstimate(duration_s=0.3)
@@ -58,7 +59,8 @@ class ShardHints:
         if hints := self._runs.pop(run_id, None):
             header = hints.run.record.header
             self._idle_collectors.extend(dict.fromkeys(hints.joins.collectors.values()))
-            usage_s = hints.finished_work_s / self._registry.count_pool_slots(hints.run.record)
+            work_s = hints.finished_work_s + get_uncommitted_slot_s(hints.run.record)
+            usage_s = work_s / self._registry.count_pool_slots(hints.run.record)
             self.backlogs.remove_run(header.user, header.pool, hints.work_s, usage_s)
 
     def remove_worker(self, worker_id: WorkerId) -> Outbox:
