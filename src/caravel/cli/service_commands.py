@@ -186,6 +186,8 @@ def _run_nodes(
     config = load_cluster_config(cluster_file)
     _sync_copied_files(filter(None, [cluster_file, config.credentials.certificate_file]))
     isolation = prepare_task_isolation(cluster_file, directory)
+    if not (config.credentials.uses_tls or are_loopback_shards(config.shards)):
+        click.echo("warning: this cluster has no TLS, so its traffic is not encrypted", err=True)
     request = None
     if isinstance(spec := specs[0], WorkerSpec):
         request = predict_first_request(spec.memory_limit // spec.slots)

@@ -153,6 +153,7 @@ def create_shard(cluster_file: Path, addresses: list[str]) -> int:
         config = refresh_shard_map(config)
         if any(config.shards[index : index + 1] == [addresses] for index in config.unadded_shards):
             return config.shards.index(addresses)  # The command is repeated.
+        config.validate_new_addresses(addresses)
         shard_index = len(config.shards)
         config.shards.append(addresses)
         config.unadded_shards.append(shard_index)

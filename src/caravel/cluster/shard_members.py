@@ -58,6 +58,7 @@ def replace_replica(
         raise ConfigurationError(
             f"the replica at address={newest.address} is still running; stop it first"
         )
+    config.validate_new_addresses([address])
     config.shards[shard_index][replica_index] = address
     validate_shards(config.shards)
     is_repeat = newest.address == address and (is_running or members[0].role is not Role.VOTER)
@@ -72,12 +73,14 @@ def grow_shard(cluster_file: Path, shard_index: int, addresses: list[str]) -> ra
     config, _, membership = _probe_shard(cluster_file, shard_index)
     replica_indices = range(3, MAX_REPLICA_COUNT)
     current = membership.list_addresses()
-    grown = config.shards[shard_index] = current[: replica_indices.start] + addresses
+    grown = current[: replica_indices.start] + addresses
     if len(grown) != MAX_REPLICA_COUNT or grown[: len(current)] != current or len(current) == 1:
         raise ConfigurationError(
             f"a shard grows from 3 to 5 replicas, by 2 addresses; shard={shard_index} has "
             f"replica_count={len(current)}, and address_count={len(addresses)}"
         )
+    config.validate_new_addresses(addresses)
+    config.shards[shard_index] = grown
     validate_shards(config.shards)
     for replica_index in replica_indices:
         change = MemberChange(replica_index, grown[replica_index], False, config.address_version)

@@ -14,7 +14,7 @@ from caravel.configuration.private_files import write_private_file
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.protocol.limits import MAX_SHARD_COUNT
 from caravel.protocol.shard_map import ShardMap, ShardVersion
-from caravel.transport.addresses import split_address
+from caravel.transport.addresses import are_loopback_shards, split_address
 from caravel.transport.credentials import SECRET_SIZE, Credentials, validate_principal
 
 FORMAT_VERSION = 1
@@ -62,6 +62,16 @@ class ClusterConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tr
         versions = list(map(self.get_min_membership_version, range(len(self.shards))))
         versions[shard_index] = max(versions[shard_index], version)
         self.min_membership_versions = versions
+
+    def validate_new_addresses(self, addresses: list[str]) -> None:
+        """A cluster that is created on loopback has no TLS, although nobody chose `--no-tls`."""
+        validate_shards([addresses])
+        is_private = are_loopback_shards(self.shards) and not self.credentials.uses_tls
+        if is_private and not are_loopback_shards([addresses]):
+            raise ConfigurationError(
+                f"{addresses=} are not on loopback, and this loopback cluster has no TLS; turn on "
+                "encryption first, as docs/security.md describes"
+            )
 
     def validate_replica(self, shard_index: int, replica_index: int) -> None:
         if not 0 <= shard_index < len(self.shards):
