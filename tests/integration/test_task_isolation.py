@@ -106,6 +106,30 @@ def test_user_tasks_stop_when_an_editor_uncovers_the_cluster_file(start_cluster,
             client.submit(node).result(timeout=60)
 
 
+@pytest.mark.parametrize("directory_name", [".caravel", "project"])
+def test_user_tasks_stop_when_a_link_to_the_cluster_file_changes(
+    start_cluster, tmp_path, directory_name
+):
+    def publish_file(target):
+        shutil.copy(link, target)
+        (new_link := directory / "new-link").symlink_to(target)
+        new_link.replace(link)
+
+    with start_cluster(directory := tmp_path / directory_name) as cluster:
+        link = cluster.cluster_file
+    publish_file(tmp_path / "first")
+    with start_cluster(directory) as cluster, connect_issued_user(cluster, tmp_path) as client:
+        assert link.is_symlink()
+        assert client.submit(caravel.task(Path.read_text).bind(link.resolve())).result(60) == ""
+        if directory_name == ".caravel":
+            publish_file(directory / "hidden")
+            assert client.submit(caravel.task(os.path.exists).bind(link)).result(60) is False
+        publish_file(target := tmp_path / "second")
+        with pytest.raises(caravel.RunFailedError, match="now leads to"):
+            client.submit(caravel.task(Path.read_text).bind(target)).result(60)
+        assert run_task(cluster, abs, -1) == 1
+
+
 def test_worker_without_isolation_runs_only_the_operator_tasks(tmp_path, monkeypatch):
     monkeypatch.setattr(task_isolation, "build_isolated_command", lambda *_: ["false"])
     marker_file = tmp_path / "marker"

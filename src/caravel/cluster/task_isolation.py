@@ -15,7 +15,11 @@ from caravel.cluster.secret_permissions import GUARDED_PATHS_VARIABLE
 from caravel.configuration.cluster_file import DEFAULT_DIRECTORY, load_cluster_config
 from caravel.configuration.private_files import get_staging_path
 from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, build_isolated_command
-from caravel.executor.secret_exposure import EXPOSURE_VARIABLE, SecretExposure
+from caravel.executor.secret_exposure import (
+    EXPOSURE_VARIABLE,
+    LINK_TARGETS_VARIABLE,
+    SecretExposure,
+)
 from caravel.protocol.errors import ConfigurationError
 
 ISOLATION_MODE_VARIABLE = "CARAVEL_TASK_ISOLATION"
@@ -63,6 +67,7 @@ def prepare_task_isolation(
         if probe.returncode == 0:
             variables = _build_variables(_describe_covers([] if uses_landlock else real_paths))
             variables |= guard_variables if uses_landlock else {}
+            variables[LINK_TARGETS_VARIABLE] = json.dumps(_find_link_targets(hidden_paths))
             return TaskIsolation({ISOLATION_SETTINGS_VARIABLE: settings, **variables})
         errors.append(os.fsdecode(probe.stderr).strip())
     landlock_remedy = (
@@ -84,11 +89,17 @@ def _build_variables(exposure: SecretExposure) -> dict[str, str]:
     return {EXPOSURE_VARIABLE: json.dumps(msgspec.structs.asdict(exposure))}
 
 
+def _find_link_targets(paths: list[Path]) -> dict[str, str]:
+    """Return the real path of each of `paths` that has a symbolic link."""
+    targets = {str(path.absolute()): os.path.realpath(path) for path in paths}
+    return {path: target for path, target in targets.items() if path != target}
+
+
 def _describe_covers(real_paths: list[str]) -> SecretExposure:
     """List those of `real_paths` whose parent directories stay visible."""
     paths = [path for path in real_paths if os.path.dirname(path) not in real_paths]
     return SecretExposure(
-        covered_files=list(filter(os.path.isfile, paths)),
+        covered_files=[path for path in paths if not os.path.isdir(path)],  # Or may be created.
         covered_directories=list(filter(os.path.isdir, paths)),
     )
 

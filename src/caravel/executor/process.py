@@ -23,10 +23,10 @@ from caravel.executor.leaks import LeakDetector
 from caravel.executor.open_writers import flush_writers
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
-from caravel.executor.secret_exposure import SecretExposure
+from caravel.executor.secret_exposure import SecretExposure, build_exposure_error
 from caravel.executor.task_requests import TaskRequests
 from caravel.listing_caches import invalidate_listings
-from caravel.protocol.errors import GraphError, PermissionDeniedError
+from caravel.protocol.errors import GraphError
 from caravel.protocol.executor_messages import (
     AllocateOutput,
     ExecuteBatch,
@@ -146,10 +146,7 @@ class Executor:
     def run_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
         """Execute `task`, and prepare the process for the next one."""
         if task.requires_isolation and (exposure := self._secret_exposure.describe_exposure()):
-            error = PermissionDeniedError(
-                f"the worker on host={socket.gethostname()} runs only the operator's tasks: "
-                f"{exposure}"
-            )
+            error = build_exposure_error(exposure)
             # The worker expects this process to have cached the function and read the inputs.
             return TaskFailed(build_failure("declined", error, ""), should_retire=True)
         reply = contextvars.Context().run(self.execute_task, task)

@@ -4,11 +4,15 @@ import contextlib
 import functools
 import json
 import os
+import socket
 from collections.abc import Sequence
 
 import msgspec
 
+from caravel.protocol.errors import PermissionDeniedError
+
 EXPOSURE_VARIABLE = "CARAVEL_SECRET_EXPOSURE"
+LINK_TARGETS_VARIABLE = "CARAVEL_SECRET_LINK_TARGETS"
 
 
 class SecretExposure(msgspec.Struct, frozen=True):
@@ -28,6 +32,12 @@ class SecretExposure(msgspec.Struct, frozen=True):
                 if not os.statvfs(path).f_flag & os.ST_RDONLY:
                     return f"{path} has been replaced, so task code can read it; restart the nodes"
         return self.isolation_error
+
+
+def build_exposure_error(exposure: str) -> PermissionDeniedError:
+    return PermissionDeniedError(
+        f"the worker on host={socket.gethostname()} runs only the operator's tasks: {exposure}"
+    )
 
 
 @functools.cache

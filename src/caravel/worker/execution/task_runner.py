@@ -54,6 +54,7 @@ from caravel.worker.execution.executor_pool import ExecutorPool
 from caravel.worker.execution.installed_packages import InstalledPackages
 from caravel.worker.execution.output_upload import attempt_upload, prepare_upload
 from caravel.worker.execution.returned_graphs import decode_returned_graph, has_new_blobs
+from caravel.worker.execution.secret_links import SecretLinks
 from caravel.worker.scheduling.runner import RunnerListener
 
 # No task waits for the outputs of a draining worker, so they rank with a large run's inputs.
@@ -97,6 +98,7 @@ class TaskRunner:
         self.export_outputs = self._store.export_outputs
         self.list_running_logs = self._pool.list_running_logs
         self._packages = InstalledPackages()
+        self._secret_links = SecretLinks()
         self._coroutines = CoroutineGroups()
         self._fetch_durations: defaultdict[RunId, dict[int, float]] = defaultdict(dict)
         self._upload_sizes = Counter[int]()  # Of the unfinished uploads, by shard index.
@@ -122,8 +124,14 @@ class TaskRunner:
             spec.run_id, spec.inputs, urgency_key, on_done, spec.task_index, spec.relay
         )
 
+    def _check_template(self, template: TaskTemplate) -> TaskFailure | None:
+        """Return the failure with which this worker declines its tasks."""
+        if template.requires_isolation and (failure := self._secret_links.check_targets()):
+            return failure
+        return self._packages.check_versions(template.package_versions)
+
     def _get_loadable_code(self, template: TaskTemplate) -> tuple[bytes, bytes | None] | None:
-        if self._packages.check_versions(template.package_versions):
+        if self._check_template(template):
             return None
         return self.blobs.get_template_code(template)
 
@@ -139,7 +147,7 @@ class TaskRunner:
 
     def execute_task(self, spec: TaskSpec) -> None:
         self._pool.upcoming_tasks.remove_task(spec)
-        if failure := self._packages.check_versions(spec.template.package_versions):
+        if failure := self._check_template(spec.template):
             self._start_coroutine(spec, self._report_failure(spec, failure))
             return
         execution = self._builder.build_heap_execution(spec) or self._builder.pin_execution(spec)
@@ -175,7 +183,7 @@ class TaskRunner:
                     batch_size += reference.size
                 if batch_size > MAX_TASK_BATCH_SIZE or spec.template.timeout_s is not None:
                     return
-                if self._packages.check_versions(spec.template.package_versions):
+                if self._check_template(spec.template):
                     return
                 if (execution := self._builder.build_heap_execution(spec)) is None:
                     return
