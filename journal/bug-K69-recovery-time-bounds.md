@@ -2,8 +2,7 @@
 
 - **Found by:** Models' checks of 0.3.0 and 0.4.0. A model repeated them on e9db397 and 9d188e5.
 - **Conditions:** At most 9 of 32 cores, which other work shared, at load averages of 23 to 284.
-- **Tests:** `tests/simulation/test_silent_workers.py` has expected failures for K69 and for both parts of K73.
-- **Cost:** None, since the product is unchanged.
+- **Tests:** `tests/simulation/test_silent_workers.py` has expected failures for K69 and for the pauses of K73.
 
 ## K69: reproduced, and given up
 
@@ -37,7 +36,7 @@ Every run ended, and the histories had no other violation.
 That is evidence of CPU starvation for the load as a whole. No single late run was traced, and no idle cores were available for a
 control. The bound assumes spare capacity, and is unchanged. There is no test, since the trigger is a saturated machine.
 
-## K73: reproduced, and open
+## K73: idle workers are fixed, and pauses are given up
 
 | Case | Delay |
 |---|---|
@@ -47,8 +46,20 @@ control. The bound assumes spare capacity, and is unchanged. There is no test, s
 
 An idle worker sends a heartbeat every 9 s, and owes a message only once it owns a task. An offer gives it none, so each offer to a silent
 worker costs a backoff of up to 2 s, and the next may go to another one. Two workers that return from pauses raise the silence limit, as
-congestion does; docs/reliability.md states that. Both cases cost time only. No fix was tried. A probe of all workers of a late
-worker's host would bound the first, but on one overloaded machine it would add suspicions.
+congestion does; docs/reliability.md states that. Both cases cost time only.
+
+**Fix.** When a worker is 1.5 s late, or has not answered an offer, the leader asks the quiet workers of its host for a heartbeat. It leaves them out of offers and samples until
+they answer, but suspects none for that, so an overloaded machine gets no more suspicions. The simulated run now takes at most 2.3 s in 40 seeds
+(`test_idle_workers_of_a_lost_machine_cost_one_silence_timeout`). With 6 of 8 real workers stopped, four runs took 0.6 to 2.1 s, against 2.5 to 9.7 s on 0.4.0.
+Each lost host is still found separately.
+
+**Cost.** One heartbeat per quiet worker of such a host, and a round trip in which those get no tasks. The protocol has one more message.
+
+### Given up
+
+Pauses that follow each other still raise the silence limit. A build raised it only for late workers whose silences overlapped, and detected all three pauses. But
+when four workers paused in turn for 3 s, as under swapping, a run of 64 tasks of 10 s took 173 s instead of 58 s, with 192 executions instead of 72. The leader sees the same
+history in both cases, and cannot know whether the next silent worker will return.
 
 ## K74: not reproduced
 

@@ -63,7 +63,6 @@ def measure_run_after_loss_of_idle_machine(seed):
         return measure_remaining_s(system, get_record)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K73: each is tried in turn")
 def test_idle_workers_of_a_lost_machine_cost_one_silence_timeout():
     assert max(map(measure_run_after_loss_of_idle_machine, range(10))) < MAX_DELAY_S
 

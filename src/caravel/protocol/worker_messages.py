@@ -254,6 +254,10 @@ class Ownership(Message):
     max_upload_request_size: int = 0  # A larger `requested_upload_size` would be refused.
 
 
+class RequestHeartbeat(Message):
+    """Another worker of this host is silent, and the leader avoids this one until it answers."""
+
+
 class Membership(Message):
     """Confirms `Register`. The leader has sent its `ShardMap` before it."""
 
@@ -294,6 +298,7 @@ StoreToWorker = (
     | Ownership
     | Membership
     | DrainRequest
+    | RequestHeartbeat
     | ReadRunningTasks
     | Offer
     | HandOver

@@ -206,7 +206,7 @@ class DirectedOffers:
         failed_ids = faults.worker_errors if faults else {}
         failed_hosts = set(map(get_worker_host, failed_ids))
         cpu_type = run.get_producer_cpu_type(task_index)
-        best_session, best_rank = None, (True, True, True)
+        best_session, best_rank = None, (True, True, True, True)
         sessions = self._list_capable_sessions(run, task_index)
         candidates: Iterable[WorkerSession]
         candidates = (item for item in sessions if item.load.worker_id not in declined_ids)
@@ -218,6 +218,7 @@ class DirectedOffers:
             worker_id = session.load.worker_id
             rank = (
                 worker_id in failed_ids,
+                session.is_probed,
                 get_worker_host(worker_id) in failed_hosts,
                 bool(cpu_type) and get_cpu_type(worker_id) != cpu_type,
             )

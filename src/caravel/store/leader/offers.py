@@ -7,7 +7,11 @@ from collections.abc import Callable, Container
 
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.placement import TaskHandle, list_task_epochs
-from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
+from caravel.store.leader.sessions import (
+    MIN_PROBED_SILENCE_TICK_COUNT,
+    WorkerRegistry,
+    WorkerSession,
+)
 from caravel.store.runs.table import RunTable
 
 FIRST_BACKOFF_S = 0.4
@@ -57,9 +61,28 @@ class TaskOffers:
     def repeat_due_offers(self, delay_s: float, claimed_run_ids: Container[RunId]) -> None:
         """Claims for `claimed_run_ids` are being logged, so their offers are not repeated yet."""
         due_before = time.monotonic() - delay_s
-        for run_id, offer in list(self._offers.items()):
-            if offer.due_at <= due_before and run_id not in claimed_run_ids:
-                self.offer_run(run_id, offer.backoff_s)
+        due_offers = {
+            run_id: offer
+            for run_id, offer in self._offers.items()
+            if offer.due_at <= due_before and run_id not in claimed_run_ids
+        }
+        self._registry.probe_hosts(
+            worker_id
+            for run_id, offer in due_offers.items()
+            for worker_id in offer.recipient_ids
+            if self._is_silent(worker_id) and self._has_unowned_tasks(run_id)
+        )
+        for run_id, offer in due_offers.items():
+            self.offer_run(run_id, offer.backoff_s)
+
+    def _is_silent(self, worker_id: WorkerId) -> bool:
+        session = self._registry.sessions.get(worker_id)
+        if session is None or session.is_probed:
+            return False
+        return session.silent_tick_count >= MIN_PROBED_SILENCE_TICK_COUNT
+
+    def _has_unowned_tasks(self, run_id: RunId) -> bool:
+        return run_id in self._table.runs and bool(self._table.list_unowned_handles(run_id))
 
     def _extend_offer(self, run_id: RunId, offer: _Offer) -> bool:
         """Send the unowned handles that `offer` lacks, and return whether there were any."""

@@ -9,11 +9,11 @@ from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterable
 
 from caravel.protocol.client_messages import WorkerInfo
-from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId, get_worker_host
 from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT, MAX_SENT_CODE_BLOB_COUNT
 from caravel.protocol.placement import Backlog, Load
 from caravel.protocol.plan import Plan, TaskTemplate
-from caravel.protocol.worker_messages import CodeBlobs, Heartbeat, Register
+from caravel.protocol.worker_messages import CodeBlobs, Heartbeat, Register, RequestHeartbeat
 from caravel.store.runs.record import RunRecord
 from caravel.transport.connection import Connection
 
@@ -21,6 +21,7 @@ logger = logging.getLogger(__name__)
 
 # A worker with tasks sends something more often, so samples leave it out after this silence.
 MAX_SAMPLED_SILENCE_TICK_COUNT = 13
+MIN_PROBED_SILENCE_TICK_COUNT = 3
 # A link is slow below this share of its group's median rate. See journal/slow-machines.md.
 SLOW_LINK_RATE_SHARE = 0.25
 MAX_SLOW_WORKER_SHARE = 0.1  # Bounds the capacity that a group leaves unused.
@@ -44,6 +45,7 @@ class WorkerSession:
     overdue_tick_count: int = 0  # At the last check: the part of it in which a message was due.
     is_available: bool = True  # Connected, and not draining.
     is_suspected: bool = False  # The leader closed the connection, because the worker was silent.
+    is_probed: bool = False  # It has not answered a `RequestHeartbeat`.
     local_failure_count: int = 0  # See `WorkerInfo`.
     local_failure_text: str | None = None
     run_ids: set[RunId] = dataclasses.field(default_factory=set)  # Those that it may take part in.
@@ -101,9 +103,13 @@ class WorkerSession:
     def list_peer_loads(self, peers: Iterable["WorkerSession"]) -> list[Load]:
         loads, now = [], time.monotonic()
         for peer in dict.fromkeys(peers):
-            if peer is not self and (
-                peer.silent_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT
-                or (peer.overdue_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT and peer.is_idle())
+            if (
+                peer is not self
+                and not peer.is_probed
+                and (
+                    peer.silent_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT
+                    or (peer.overdue_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT and peer.is_idle())
+                )
             ):
                 peer.load.age_s = now - peer.load_at
                 loads.append(peer.load)
@@ -191,6 +197,10 @@ class WorkerGroup:
     def choose_session(self) -> WorkerSession:
         """Of two random workers, prefer one without a slow link, then the more recently heard."""
         sessions = random.choices(self.sessions, k=2)
+        sessions = [session for session in sessions if not session.is_probed] or (
+            [item for item in self.sample_sessions(len(self.sessions)) if not item.is_probed][:2]
+            or sessions
+        )
         return min(sessions, key=lambda item: (item.has_slow_link(), item.silent_tick_count))
 
 
@@ -215,6 +225,15 @@ class WorkerRegistry:
         for groups in self.groups.values():
             for group in groups.values():
                 group.update_min_link_rate()
+
+    def probe_hosts(self, worker_ids: Iterable[WorkerId]) -> None:
+        """Probe the quiet workers on the hosts of `worker_ids`. An idle one owes no message."""
+        if hosts := set(map(get_worker_host, worker_ids)):
+            for worker_id, session in self.sessions.items():
+                is_quiet = session.silent_tick_count >= MIN_PROBED_SILENCE_TICK_COUNT
+                if is_quiet and not session.is_probed and get_worker_host(worker_id) in hosts:
+                    session.is_probed = True
+                    session.connection.send(RequestHeartbeat())
 
     def count_pool_slots(self, record: RunRecord) -> int:
         slot_count = self.find_group(record.header.pool, record.plan).slot_count

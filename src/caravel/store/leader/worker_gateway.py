@@ -314,6 +314,7 @@ class WorkerGateway:
 
     def _handle_unlogged_message(self, session: WorkerSession, message: UnloggedMessage) -> None:
         worker_id = session.registration.worker_id
+        session.is_probed = False
         match message:
             case Load():
                 session.set_load(message)
@@ -360,6 +361,7 @@ class WorkerGateway:
         limit.update_limit(
             len(sessions), lambda item: item in sessions and not sessions[item].silent_tick_count
         )
+        late_ids = []
         for worker_id, session in sessions.items():
             tick_count = session.silent_tick_count = session.silent_tick_count + 1
             if tick_count % SILENCE_CHECK_TICK_COUNT:
@@ -371,12 +373,15 @@ class WorkerGateway:
             session.overdue_tick_count = overdue_tick_count
             if overdue_tick_count >= LATE_TICK_COUNT:
                 limit.record_silence(worker_id, overdue_tick_count)
+                if not session.is_probed:
+                    late_ids.append(worker_id)
             if overdue_tick_count >= limit.tick_count or tick_count >= IDLE_SILENCE_TICK_COUNT:
                 self.suspicion_count += 1
                 session.is_suspected = True
                 silence_s = session.silent_tick_count * TICK_INTERVAL_S
                 logger.warning("suspecting worker_id=%s after silence_s=%.0f", worker_id, silence_s)
                 session.connection.close()
+        self.registry.probe_hosts(late_ids)
 
     def _count_overdue_ticks(self, worker_id: WorkerId, session: WorkerSession) -> int:
         """Return the part of the worker's silence in which it had a reason to send something."""

@@ -14,6 +14,7 @@ from caravel.protocol.worker_messages import (
     OutputsMoved,
     Ownership,
     PeerLoads,
+    RequestHeartbeat,
     StoreToWorker,
     WideJoinOpened,
 )
@@ -97,6 +98,8 @@ class Scheduler:
             self.placer.place_offer(message)
         elif type(message) is HoldersSuspected:
             self.dispatcher.inputs.fetch_lost_inputs(shard_index, message.worker_ids)
+        elif type(message) is RequestHeartbeat:
+            self._heartbeats.send_heartbeat(shard_index)
         elif type(message) is WideJoinOpened:
             self.dispatcher.inputs.handle_wide_join(message)
         elif type(message) is OutputsMoved and (run := self.state.runs.get(message.run_id)):
