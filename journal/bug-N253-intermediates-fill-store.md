@@ -9,7 +9,7 @@ and kept it until the run's deletion.
 
 **Fix.** A run's completion releases those outputs. Each heartbeat reply also gives the worker an allowance: its share of the
 leader's free disk, less a reserve of 8 GiB or half the disk, and less what unfinished runs already hold this way. An output above
-the allowance stays on its worker, as in 0.4.0. A bucket has no limit.
+the allowance stays on its worker, as in 0.4.0, unless the leader grants more (N504). A bucket has no limit.
 
 **Tests.** `intermediates_fill_store_and_stall_run.py`, and `test_uploaded_intermediate_output_is_stored_until_its_run_completes`.
 

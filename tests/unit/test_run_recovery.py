@@ -402,3 +402,25 @@ def test_uploaded_intermediate_output_is_stored_until_its_run_completes(is_compl
         run.fail_attempt("holder", 1, "serialization")
     assert run.record.outputs[0].is_stored != is_completed
     assert run.context.dropped_blob_ids == run.context.new_blob_ids[1:2] * is_completed
+
+
+def test_released_intermediate_output_is_recomputed_and_stored_again():
+    run, receipts = RunDriver([[], [0], [1]]), [BlobReceipt(0, 0, 0)]
+    active_run = run.get_active_run()
+    run.commit_task("w1", 0, receipts=receipts)
+    assert active_run.list_consumed_temporary_indices() == []
+    run.commit_task("w1", 1)
+    assert active_run.list_consumed_temporary_indices() == [0]
+    active_run.release_temporary_outputs([0])
+    assert not run.record.outputs[0].is_stored and not run.record.temporary_size
+    run.table.release_worker("w1", has_exited=True)
+    run.claim_task("w2", 2)
+    run.report_output("w2", 1)
+    assert run.claim_task("w2", 0).expected_digest == b"first"
+    run.commit_task("w2", 0, receipts=receipts)
+    assert run.record.outputs[0].is_stored
+    assert active_run.list_consumed_temporary_indices() == []  # The restore of task 1 reads it.
+    run.commit_task("w2", 1)
+    run.commit_task("w2", 2, b"result")
+    assert run.record.status == "completed"
+    assert run.context.dropped_blob_ids == run.context.new_blob_ids[1:3]

@@ -108,6 +108,12 @@ class AddWorkerCapacity(Message):
     memory_limit: int
 
 
+class ReleaseConsumedOutputs(Message):
+    """The disks are filling, so the run drops its stored intermediates that no task has to read."""
+
+    run_id: RunId
+
+
 ShardCommand = (
     ClientCommand
     | ReleaseWorker
@@ -115,6 +121,7 @@ ShardCommand = (
     | CollectBlobs
     | OperationPart
     | AddWorkerCapacity
+    | ReleaseConsumedOutputs
 )
 Command = AnyTaskCommand | ShardCommand
 

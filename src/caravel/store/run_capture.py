@@ -10,6 +10,7 @@ from caravel.store.commands import (
     Batch,
     CancelActiveRun,
     ClientCommand,
+    ReleaseConsumedOutputs,
     ReleaseWorker,
 )
 from caravel.store.runs.record import encode_record
@@ -31,6 +32,7 @@ class RunCapture:
                 case (
                     TaskCommand(run_id=run_id)
                     | AbandonDeclinedTask(run_id)
+                    | ReleaseConsumedOutputs(run_id)
                     | ClientCommand(operation=CancelActiveRun(run_id))
                 ):
                     self._encode_run(run_id)

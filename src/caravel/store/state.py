@@ -40,6 +40,7 @@ from caravel.store.commands import (
     JoinParts,
     OperationPart,
     Outcome,
+    ReleaseConsumedOutputs,
     ReleaseWorker,
     ShardCommand,
     decode_joined_operation,
@@ -222,6 +223,9 @@ class ShardState:
                 capacities = self.pool_capacities.get(command.pool, [])
                 capacity = command.slot_count, command.memory_limit
                 self.pool_capacities[command.pool] = [*capacities, capacity]
+        elif isinstance(command, ReleaseConsumedOutputs):
+            if run := self.table.runs.get(command.run_id):
+                run.release_temporary_outputs(run.list_consumed_temporary_indices())
         elif isinstance(command, AbandonDeclinedTask):
             self.table.abandon_declined_task(command.run_id, command.task_index, command.epoch)
         else:

@@ -24,6 +24,7 @@ from caravel.store.commands import (
     JoinParts,
     OperationPart,
     Outcome,
+    ReleaseConsumedOutputs,
     encode_batch,
 )
 from caravel.store.leader.busy_polling import BusyPoller
@@ -66,7 +67,7 @@ POLL_DURATION_S = 0.0015
 PROMPT_READ_DURATION_S = 0.01
 
 _HOLD_REASON = "commits wait for space on the store's disks; free it with `caravel delete`"
-_UNHELD_TYPES = ClientCommand, OperationPart, CollectBlobs
+_UNHELD_TYPES = ClientCommand, OperationPart, CollectBlobs, ReleaseConsumedOutputs
 
 
 class CommandBatcher:

@@ -62,7 +62,7 @@ class LeaderService:
         self.admission.on_disk_full = self._transfer_leadership
         self.admission.describe_omission = self._addresses.describe_omission
         self.workers.describe_excess = self.admission.describe_excess
-        allowances = UploadAllowances(state.table, uses_bucket)
+        allowances = self._allowances = UploadAllowances(state.table, uses_bucket)
         self.workers.compute_upload_allowance = allowances.compute_allowance
         with contextlib.suppress(OSError):  # The first measurement waits for a lost replica.
             disk = shutil.disk_usage(directory)
@@ -160,6 +160,8 @@ class LeaderService:
     def _handle_tick(self) -> None:
         self._schedule_tick()
         self.workers.handle_tick()
+        for command in self._allowances.list_due_releases():
+            self.batcher.add_command(command)
         self._exchange_backlogs()
         self._addresses.send_due_report()
         self._check_disk_space()

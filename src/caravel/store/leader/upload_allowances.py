@@ -5,12 +5,14 @@ from collections import deque
 
 from caravel.protocol.blob_messages import DiskSpace
 from caravel.protocol.limits import GIB
+from caravel.store.commands import ReleaseConsumedOutputs
 from caravel.store.runs.table import RunTable
 
 RESERVE_SIZE = 8 * GIB  # Or half of the file system, if that is less.
 # Each heartbeat renews an allowance before the uploads show, and replicas may share a disk.
 SAFETY_FACTOR = 4
 GRANT_LIFETIME_S = 30.0  # By then, the upload shows in the free space.
+RELEASE_INTERVAL_S = 1.0
 UNLIMITED_SIZE = 1 << 62
 
 
@@ -23,6 +25,8 @@ class UploadAllowances:
         self._spare_size = 0
         self._grants: deque[tuple[float, int]] = deque()  # The expiry time and the size of each.
         self._granted_size = 0
+        self._is_below_reserve = False
+        self._next_release_time = 0.0
 
     def compute_allowance(self, worker_count: int, requested_size: int) -> tuple[int, int]:
         """Return `Ownership.upload_allowance` and `Ownership.max_upload_request_size`."""
@@ -40,4 +44,17 @@ class UploadAllowances:
     def record_disks(self, disks: list[DiskSpace]) -> None:
         sizes = (disk.free_size - min(RESERVE_SIZE, disk.total_size // 2) for disk in disks)
         held_size = sum([run.record.temporary_size for run in self._table.runs.values()])
-        self._spare_size = min(sizes, default=0) - held_size
+        min_size = min(sizes, default=0)
+        self._spare_size, self._is_below_reserve = min_size - held_size, min_size < 0
+
+    def list_due_releases(self) -> list[ReleaseConsumedOutputs]:
+        """Durable outputs need the space more. Call this at each tick."""
+        now = time.monotonic()
+        if self._uses_bucket or not self._is_below_reserve or now < self._next_release_time:
+            return []
+        self._next_release_time = now + RELEASE_INTERVAL_S
+        return [
+            ReleaseConsumedOutputs(run_id)
+            for run_id, run in self._table.runs.items()
+            if run.record.temporary_indices and run.list_consumed_temporary_indices()
+        ]

@@ -350,12 +350,26 @@ class ActiveRun:
         self.record.status = status
         self.record.finished_at = self.context.now
         if status is RunStatus.COMPLETED:  # A retry would need them.
-            self._release_temporary_outputs()
+            self.release_temporary_outputs(list(self.record.temporary_indices))
+            self.record.temporary_size = 0
 
-    def _release_temporary_outputs(self) -> None:
+    def list_consumed_temporary_indices(self) -> list[int]:
+        """No valid spec refers to their blobs. Another run keeps those with a `source_run_id`."""
         record = self.record
-        for task_index in record.temporary_indices:
+        return [
+            index
+            for index in record.temporary_indices
+            if not record.pending_reader_counts[index]
+            and index not in record.assignments
+            and (output := record.outputs[index])
+            and output.source_run_id is None
+        ]
+
+    def release_temporary_outputs(self, task_indices: list[int]) -> None:
+        record = self.record
+        for task_index in task_indices:
+            del record.temporary_indices[task_index]
             if (output := record.outputs[task_index]) and output.is_stored:
                 self.context.dropped_blob_ids.append(output.get_blob_id(self.run_id))
                 record.outputs[task_index] = replace(output, is_stored=False)
-        record.temporary_indices, record.temporary_size = {}, 0
+                record.temporary_size -= output.size
