@@ -15,7 +15,8 @@ they are released.
 
 ## Fix
 
-Once a run has a failure, its required size releases nothing.
+The window of N483 admits one load per slot, and the run takes 12 s. The first fix released nothing in the required size of a run with a
+failure. That ended the backpressure of its other branches (N507), and is undone.
 
 ## Test
 
@@ -23,4 +24,4 @@ Once a run has a failure, its required size releases nothing.
 
 ## Cost
 
-The other branches of such a run can spill.
+That of N483.

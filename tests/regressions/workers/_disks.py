@@ -20,12 +20,12 @@ def enter_mount_namespace():
 
 
 @contextlib.contextmanager
-def start_worker_on_disk(cluster, worker_count=1):
+def start_worker_on_disk(cluster, worker_count=1, disk_size=2048 * MIB):
     """Yield the mount point of the worker's directory. Its log is on another disk."""
     with tempfile.TemporaryDirectory() as path, contextlib.ExitStack() as stack:
         disk, image = Path(path, "workers"), Path(path, "image")
         disk.mkdir()
-        run_command("truncate", "-s", "2G", image)
+        run_command("truncate", "-s", disk_size, image)
         run_command("mkfs.ext4", "-q", image)
         run_command("mount", "-o", "loop", image, disk)
         stack.callback(run_command, "umount", "--lazy", disk)

@@ -256,6 +256,5 @@ class RunHints:
                 released_sizes[last_position] = released_sizes.get(last_position, 0) + size
             if output is None and stored_size > peak_size:
                 peak_size = stored_size
-            if run.record.failure is None:  # The readers after a failed task never run.
-                stored_size -= released_sizes.pop(position, 0)
+            stored_size -= released_sizes.pop(position, 0)
         return int(peak_size)
