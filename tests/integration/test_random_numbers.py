@@ -284,6 +284,9 @@ def test_generator_that_is_seeded_again_repeats_its_draws(client, create_generat
         ("model.random.seed(0)", True),
         ("[RNG][0].seed(0)", True),
         ("settings.random.seed(0)", True),
+        ("settings.reset_generator()", True),
+        ("settings.Sweep().start_step()", True),
+        ("(lambda: RNG.seed(0))()", True),
         ("random.seed(model.seed)", False),
         ("np.random.seed(0)", False),
         ("seed = int(model.seed)", False),
@@ -295,17 +298,20 @@ def test_only_a_call_of_seed_exempts_a_sent_generator(
     settings = types.ModuleType("sweep_settings")
     generator = settings.RNG = settings.random = random.Random(0)
     settings.model = types.SimpleNamespace(random=generator, seed=1)
-    monkeypatch.setitem(sys.modules, settings.__name__, settings)
+    monkeypatch.setitem(sys.modules, module_name := settings.__name__, settings)
+    settings.__name__ = "__main__"
+    exec("def reset_generator(): RNG.seed(0)", vars(settings))
+    exec("class Sweep:\n def start_step(self): reset_generator()", vars(settings))
     body = f"{statement}; records.append(SentGenerators())"
     source = (
-        "import random, numpy as np, sweep_settings as settings\n"
-        "from sweep_settings import RNG, model\n"
+        f"import random, numpy as np, {module_name} as settings\n"
+        f"from {module_name} import RNG, model\n"
         + (f"def main(): {body}\nmain()" if is_in_function else body)
     )
     records = []
     exec(source, {"__name__": "__main__", "SentGenerators": SentGenerators, "records": records})
-    records[0].add_generator(draw_from_generator.bind(generator), generator, 0)
-    assert bool(records[0].added_keys) != is_seeding
+    assert not SentGenerators().add_generator(draw_from_generator.bind(generator), generator, 0)
+    assert records[0].add_generator(draw_from_generator.bind(generator), generator, 0) != is_seeding
 
 
 @pytest.mark.parametrize("chain_length", range(7, 12))

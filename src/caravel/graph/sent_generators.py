@@ -12,7 +12,7 @@ import threading
 import traceback
 import types
 import weakref
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterator, Mapping
 from typing import Any
 
 from caravel.graph.nodes import Node
@@ -21,6 +21,8 @@ from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
 
 _SEEDING_NAMES = frozenset({"bit_generator", "manual_seed", "seed", "set_state", "setstate"})
+
+_BoundCode = tuple[types.CodeType, dict[str, Any]]  # With its globals.
 
 _lock = threading.Lock()
 # The first node that had each generator. The entry holds the generator, so its `id` is not reused.
@@ -32,20 +34,23 @@ class SentGenerators:
 
     def __init__(self) -> None:
         self.added_keys: set[Hashable] = set()
-        # After `generator.seed(0)`, an equal state is what a direct call would have too.
-        self._seeding_names = {
-            name
+        self._callers = [
+            (frame.f_code, frame.f_globals)
             for frame, _ in traceback.walk_stack(inspect.currentframe())
-            if get_module_kind(frame.f_globals.get("__name__", "")) in USER_KINDS
-            for name, path in _list_seeding_uses(frame.f_code)
-            if not _is_global_generator_module(frame.f_globals, path)
+            if _is_user_namespace(frame.f_globals)
+        ]
+
+    @functools.cached_property
+    def _seeding_names(self) -> set[str]:
+        return {
+            name
+            for code, namespace in _list_reachable_code(self._callers)
+            for name, path in _list_seeding_uses(code)
+            if not _is_global_generator_module(namespace, path)
         }
 
     def add_generator(self, node: Node[Any], generator: object, state_key: int) -> bool:
         """Return whether another node of the same function had it in an earlier submission."""
-        is_bit_generator = hasattr(generator, "random_raw")  # Its holder has those names.
-        if any(is_bit_generator or hasattr(generator, name) for name in self._seeding_names):
-            return False
         code = getattr(node.task.function, "__code__", None)
         key = id(generator), state_key, node.task.name, code
         with _lock:
@@ -55,7 +60,46 @@ class SentGenerators:
                 if len(_holders) > MAX_SENT_GENERATOR_COUNT:
                     del _holders[next(iter(_holders))]
                 return False
-            return key not in self.added_keys and _holders[key][0]() is not node
+            if key in self.added_keys or _holders[key][0]() is node:
+                return False
+        # After `generator.seed(0)`, an equal state is what a direct call would have too.
+        is_bit_generator = hasattr(generator, "random_raw")  # Its holder has those names.
+        return not any(is_bit_generator or hasattr(generator, name) for name in self._seeding_names)
+
+
+def _is_user_namespace(namespace: Mapping[str, Any], key: str = "__name__") -> bool:
+    return type(name := namespace.get(key)) is str and get_module_kind(name) in USER_KINDS
+
+
+def _list_reachable_code(callers: list[_BoundCode]) -> list[_BoundCode]:
+    """Add the user's functions and methods that `callers` name, also through each other."""
+    reached_code, visited_values = list(callers), dict[int, object]()
+    for code, namespace in reached_code:
+        names = code.co_qualname.partition(".")[0], *code.co_names
+        values, namespaces = [*code.co_consts], [namespace]
+        for item in namespaces:
+            values += (named_values := [item.get(name) for name in names])
+            modules = (vars(x) for x in named_values if type(x) is types.ModuleType)
+            namespaces += [
+                x for x in modules if _is_user_namespace(x) and id(x) not in map(id, namespaces)
+            ]
+        for value in values:
+            if id(value) in visited_values:
+                continue
+            visited_values[id(value)], cls = value, type(value)
+            if cls is types.CodeType:
+                reached_code.append((value, namespace))
+            elif cls is types.FunctionType:
+                values.append(vars(value).get("__wrapped__"))
+                if _is_user_namespace(value.__globals__):
+                    reached_code.append((value.__code__, value.__globals__))
+            elif cls in (classmethod, staticmethod, types.MethodType):
+                values.append(value.__func__)
+            elif not issubclass(cls, type):
+                values.append(cls)
+            elif _is_user_namespace(vars(value), "__module__"):
+                values += [*value.__bases__, *vars(value).values()]
+    return reached_code
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)

@@ -1,11 +1,13 @@
 # case: imported
 # case: named-random
+# case: helper
 # marks: slow
 """A sweep that seeds its generator again before each run fails with `SharedGeneratorError`.
 
 `imported`: the generator's name comes from `from settings import RNG`. For an imported name, CPython
-compiles `RNG.seed(0)` to LOAD_ATTR. `named-random`: the generator is `model.random`. With --control
-the script seeds the same generator through another name.
+compiles `RNG.seed(0)` to LOAD_ATTR. `named-random`: the generator is `model.random`. `helper`: a
+function of the script seeds it, and has returned before `submit`. With --control the script seeds
+the same generator through another name.
 """
 
 import os
@@ -30,9 +32,12 @@ from settings import RNG, model
 def count_flooded(generator, threshold):
     return int((generator.rand(1000) < threshold).sum())
 
+def reset_generator():
+    {helper}
+
 generator = RNG
 for threshold in (0.2, 0.5):
-    {}.seed(0)
+    {call}
     if sys.argv[1] == "direct":
         print(count_flooded(RNG, threshold), end=" ")
         continue
@@ -45,10 +50,13 @@ for threshold in (0.2, 0.5):
 
 
 def main():
-    name = "generator" if IS_CONTROL else "model.random" if "named-random" in sys.argv else "RNG"
+    calls = {"named-random": "model.random.seed(0)", "helper": "reset_generator()"}
+    call = next((text for name, text in calls.items() if name in sys.argv), "RNG.seed(0)")
+    call = "generator.seed(0)" if IS_CONTROL else call
+    helper = "generator.seed(0)" if call == "reset_generator()" else "pass"
     with start_cluster(workers=1) as (cluster, directory):
         (directory / "settings.py").write_text(SETTINGS_SOURCE)
-        (directory / "sweep.py").write_text(PROGRAM.format(name))
+        (directory / "sweep.py").write_text(PROGRAM.format(call=call, helper=helper))
         environment = {**os.environ, "CARAVEL_CLUSTER": str(cluster.cluster_file)}
         expected, got = (
             subprocess.check_output(
