@@ -93,3 +93,15 @@ def test_failed_run_gives_its_outputs_and_then_raises(cluster):
             assert [log async for log in run.iter_logs()] == []
 
     asyncio.run(read_outputs())
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_sequential_run_reads_no_output_of_a_deleted_run(client, is_held):
+    (run := client.submit(caravel.task(bytes).bind(100_000))).wait(60)
+    node = caravel.task(len).bind(run.get_output())
+    assert caravel.run_sequential(node) == 100_000
+    if is_held:
+        client.submit(node).wait(60)
+    run.delete()
+    with pytest.raises(caravel.RunNotFoundError):
+        caravel.run_sequential(node)

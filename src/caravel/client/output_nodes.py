@@ -1,6 +1,7 @@
 """Builds the nodes of `Run.get_output`."""
 
 import asyncio
+import contextlib
 import functools
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -17,12 +18,12 @@ from caravel.graph.metadata import (
 from caravel.graph.nodes import Node
 from caravel.graph.returned_graphs import bind_result
 from caravel.graph.run_outputs import OutputSource, create_output_nodes
-from caravel.protocol.client_messages import RunResult
-from caravel.protocol.errors import RunStateError, UnknownKeyError
+from caravel.protocol.client_messages import RunResult, WatchRun
+from caravel.protocol.errors import ClusterUnavailableError, RunStateError, UnknownKeyError
+from caravel.protocol.identifiers import get_shard_index
 from caravel.protocol.run_data_limits import MIN_OUTPUT_COPY_SIZE_PER_S
 from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.serialization.modules.code_paths import GlobalPath
-from caravel.store.blobs.client import BlobClient
 
 
 class OutputNodes:
@@ -104,15 +105,18 @@ def _download_output(router: ShardRouter, output: ImportedOutput) -> bytes:
     reference = output.reference
 
     async def read_blob() -> bytes:
-        blob_client = BlobClient(router.shards, router.credentials)
+        run_id, token = output.run_id, output.read_token
+        request = WatchRun(run_id, timeout_s=0.0, include_outputs=False)
         timeout_s = REQUEST_TIMEOUT_S + reference.size / MIN_OUTPUT_COPY_SIZE_PER_S
-        blob_id, token = reference.get_blob_id(output.run_id), output.read_token
-        try:
-            return bytes(
-                await blob_client.read_blob(output.run_id, blob_id, timeout_s, read_token=token)
-            )
-        finally:
-            blob_client.close()
+        with contextlib.closing(router.create_copy()) as copy:
+            # Another run may hold a deleted run's blob. Replicas serve it without a leader.
+            with contextlib.suppress(ClusterUnavailableError):
+                await copy.call(get_shard_index(run_id), request, RunResult, REQUEST_TIMEOUT_S)
+            async with copy.interrupt_on_deletion(run_id):
+                blob_id = reference.get_blob_id(run_id)
+                return bytes(
+                    await copy.blob_client.read_blob(run_id, blob_id, timeout_s, read_token=token)
+                )
 
     if reference.inline_data is not None:
         return reference.inline_data

@@ -12,6 +12,8 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from msgspec.structs import replace
+
 from caravel.client.abandoned_runs import AbandonedRuns
 from caravel.client.deadline import Deadline
 from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
@@ -75,6 +77,11 @@ class ShardRouter:
         if self.is_closed:
             client.close()
         return client
+
+    def create_copy(self) -> "ShardRouter":
+        """Return a router for another event loop. The caller closes it."""
+        config = replace(self._config, shards=list(map(list, self.shards)), unadded_shards=[])
+        return ShardRouter(config)
 
     def bind_event_loop(self) -> None:
         """Require the loop of the first call, to which the connections belong."""
