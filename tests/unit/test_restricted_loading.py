@@ -198,16 +198,21 @@ def test_tensor_gets_no_hook_or_invalid_index():
         load_restricted_value(serialize(invalid_tensor))
 
 
-@pytest.fixture(params=["netcdf4", "h5netcdf", "scipy", "zarr", "rasterio", "several files"])
+@pytest.fixture(
+    params=["netcdf4", "h5netcdf", "scipy", "zarr", "rasterio", "bands", "several files"]
+)
 def opened_dataset(request, tmp_path):
     xr, _ = pytest.importorskip("xarray"), pytest.importorskip("rioxarray")
     dataset = xr.DataArray(np.eye(2), {"y": [2.0, 1], "x": [1.0, 2]}).to_dataset(name="a")
     path, engine = tmp_path / "data", request.param.replace("several files", "netcdf4")
+    engine = engine.replace("bands", "rasterio")
     if engine not in xr.backends.list_engines():
         pytest.skip(f"{engine=} is not installed")
     if engine == "rasterio":
         dataset.rio.to_raster(path, driver="GTiff")
-        value = sys.modules["rioxarray"].open_rasterio(path)
+        value = sys.modules["rioxarray"].open_rasterio(
+            path, band_as_variable=request.param == "bands"
+        )
     else:
         dataset.to_zarr(path) if engine == "zarr" else dataset.to_netcdf(path, engine=engine)
         open_dataset = xr.open_dataset if engine == request.param else xr.open_mfdataset

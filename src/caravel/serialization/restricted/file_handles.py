@@ -84,6 +84,9 @@ class _OmittingUnpickler(RestrictedUnpickler):
         if self._remove_handles() == len(self._omitted_objects):
             for table in self.memo, self._states, self._new_objects, self._memo_indices:
                 table.clear()
+            self._holders.clear()
+            if any(reference() for reference in self._omitted_objects):
+                gc.collect()  # An array and its accessor refer to each other.
             if all(reference() is None for reference in self._omitted_objects):
                 return value
         refuse_value("an object that is no part of a file handle")
@@ -102,7 +105,9 @@ class _OmittingUnpickler(RestrictedUnpickler):
                 visited_values[id(value)] = value
                 if type(value) is _OmittedObject:
                     pending_values += vars(value).pop("parts")
-                elif isinstance(value, dict | list | set | tuple | GuardedTuple):
+                elif isinstance(value, dict | list | set | tuple | GuardedTuple) or (
+                    get_package_name(type(value)) in _HANDLE_NAMES  # Such as a closure's array.
+                ):
                     pending_values += gc.get_referents(value)
         return list(map(type, visited_values.values())).count(_OmittedObject)
 
