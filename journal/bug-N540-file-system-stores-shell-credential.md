@@ -15,7 +15,8 @@ fsspec copies its configuration into the `storage_options` of each instance, whi
 ## Fix
 
 The pickle of a sent file system omits an option that equals the configured one and has a credential from a variable. fsspec's constructor
-then takes it from the task's configuration, which has the run's or the worker's credential. Explicit options stay.
+then takes it from the task's configuration, which has the run's or the worker's credential. Explicit options stay
+([N549](bug-N549-passed-credential-is-dropped.md)).
 
 A task's output keeps its options, so that a returned lazy dataset still opens in a client without credentials.
 

@@ -57,12 +57,16 @@ def reduce_file_system(file_system: Any) -> Any:
     variable_options = parse_fsspec_variables(config, get_process_variables())
     items = _iterate_options(config.apply_config(cls, {}, variable_options), "")
     credentials = [item for item in items if _CREDENTIAL_NAME.search(item[0])]
-    omitted_keys = {
-        key
-        for key, value in config.apply_config(cls, {}).items()
-        if any(item in credentials for item in _iterate_options(value, f".{key}"))
-        and options.get(key) == value
-    }
+    omitted_keys = set()
+    for key, value in config.apply_config(cls, {}).items():
+        # fsspec passes the configured object itself. An equal one is the program's own argument.
+        own_ids = {id(item) for _, item in _iterate_options(options.get(key), key)}
+        items = _iterate_options(value, f".{key}")
+        if (
+            any(id(x[1]) in own_ids and x in credentials for x in items)
+            and options.get(key) == value
+        ):
+            omitted_keys.add(key)
     if not omitted_keys:
         return NotImplemented
     options = {key: value for key, value in options.items() if key not in omitted_keys}
