@@ -1,5 +1,6 @@
 """Issues and revokes credentials. Every shard keeps its own copy of the revocations."""
 
+import re
 from pathlib import Path
 from typing import Literal
 
@@ -10,6 +11,7 @@ from caravel.configuration.cluster_file import ClusterConfig, save_cluster_confi
 from caravel.protocol.client_messages import ListUsers, PutUser, UserInfo, build_wildcard_id
 from caravel.protocol.errors import ConfigurationError
 from caravel.transport.credentials import (
+    CREDENTIAL_ID_LENGTH,
     NODE_PRINCIPAL,
     Principal,
     issue_credentials,
@@ -61,14 +63,17 @@ def revoke_credentials(config: ClusterConfig, name_or_id: str) -> list[UserInfo]
     ]
     # A store that was restored from a backup has no record of the credentials issued since.
     is_name = all(user.credential_id != name_or_id for user in revoked)
-    wildcard = UserInfo(name_or_id, "user", build_wildcard_id(name_or_id), is_revoked=True)
+    unlisted = []
     if is_name:
         validate_principal(Principal(name_or_id, "user", ""))
-    _record_revocations(config, [wildcard, *revoked] if is_name else revoked)
+        unlisted.append(UserInfo(name_or_id, "user", build_wildcard_id(name_or_id), True))
+    if not revoked and re.fullmatch(f"[0-9a-f]{{{CREDENTIAL_ID_LENGTH}}}", name_or_id):
+        unlisted.append(UserInfo("", "user", name_or_id, is_revoked=True))  # Its name is unknown.
+    _record_revocations(config, [*unlisted, *revoked])
     if not revoked:
         raise ConfigurationError(
             f"no credential has the user name or ID {name_or_id!r}; see `caravel user list`. Any "
-            "unlisted credential of that name, as after a restore, is now revoked"
+            "unlisted credential of that name or ID, as after a restore, is now revoked"
         )
     return revoked
 

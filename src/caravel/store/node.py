@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import os
+import shutil
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -13,6 +14,7 @@ import uvloop
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.heap_trimming import limit_heap_fragmentation, trim_heap_periodically
 from caravel.protocol.lifetimes import NodeLifetime
+from caravel.protocol.limits import KIB
 from caravel.store.blobs.process.parent import BlobProcess
 from caravel.store.endpoints import ReplicaEndpoints
 from caravel.store.replica import Replica
@@ -21,6 +23,9 @@ from caravel.transport.listener import Listener
 
 # Run state has no reference cycles, and each collection traverses its per-task lists.
 GC_THRESHOLD = 50_000
+# A stop removes SQLite's auxiliary files. This file keeps the space for them until the next start.
+RESERVE_FILE_NAME = "start.reserve"
+RESERVE_FILE_SIZE = 512 * KIB
 
 
 def run_store_node(
@@ -55,6 +60,8 @@ def run_store_node(
 
     limit_heap_fragmentation()
     os.umask(0o077)  # The files hold users' code, outputs and environment variables.
+    with contextlib.suppress(OSError):  # The replica's start reports an unusable directory.
+        (directory / RESERVE_FILE_NAME).unlink()
     blob_directory = directory / "blobs"
     if config.object_storage is not None:
         # Imported here because obstore is an optional dependency.
@@ -70,3 +77,5 @@ def run_store_node(
     # A backup that is copied over this directory must also replace a later write-ahead log.
     with contextlib.suppress(OSError):
         (directory / f"{HISTORY_FILE_NAME}-wal").touch()
+        reserve_size = min(RESERVE_FILE_SIZE, shutil.disk_usage(directory).free // 2)
+        (directory / RESERVE_FILE_NAME).write_bytes(os.urandom(reserve_size))  # Incompressible.

@@ -1,9 +1,10 @@
 # marks: slow
 """After a restore, a credential from after the backup works, but cannot be listed or revoked.
 
---control: both credentials are issued, and one is revoked, before the backup.
+--control: the credentials are issued, and one is revoked, before the backup.
 """
 
+import json
 import shutil
 import subprocess
 import sys
@@ -24,6 +25,8 @@ def restart_nodes(cluster, source, destination):
 def change_users(cluster):
     cluster.run_command("user", "issue", "eve", "--admin", "--output", "eve.toml")
     cluster.run_command("user", "revoke", "bob")
+    result = cluster.run_command("user", "issue", "ada", "--output", "ada.toml", "--json")
+    return json.loads(result.stdout)["credential_id"]
 
 
 def can_execute_task(cluster, name):
@@ -41,18 +44,18 @@ def main():
         cluster.wait_until_healthy()
         cluster.run_command("user", "issue", "bob", "--output", "bob.toml")
         if IS_CONTROL:
-            change_users(cluster)
+            credential_id = change_users(cluster)
         restart_nodes(cluster, cluster.directory, backup_directory)
         if not IS_CONTROL:
-            change_users(cluster)
+            credential_id = change_users(cluster)
         restart_nodes(cluster, backup_directory, cluster.directory)
         cluster.start_worker()
         print(cluster.run_command("user").stdout)
-        result = cluster.run_command("user", "revoke", "eve", check=False)
-        print(result.stdout, result.stderr)
-        is_accepted = can_execute_task(cluster, "eve")
-    got = "eve executes a task" if is_accepted else "eve is refused"
-    return report_outcome("eve is refused after `caravel user revoke eve`", got, not is_accepted)
+        for name_or_id in ("eve", credential_id):
+            result = cluster.run_command("user", "revoke", name_or_id, check=False)
+            print(result.stdout, result.stderr)
+        got = [name for name in ("eve", "ada") if can_execute_task(cluster, name)]
+    return report_outcome("no revoked user executes a task", got, not got)
 
 
 if __name__ == "__main__":
