@@ -166,6 +166,21 @@ class BlobClient:
             indices = self._order_replicas(shard_index, blob_id[1] * is_output_blob(blob_id))
             return await self._retry_transfer(shard_index, indices, download_blob, failures)
 
+    async def read_first_chunk(
+        self, run_id: RunId, blob_id: BlobId, timeout_s: float, read_token: bytes
+    ) -> bytes:
+        """Return up to `BLOB_CHUNK_SIZE` bytes, which no digest verifies."""
+
+        async def download_chunk(link: BlobLink, silence_timeout_s: float) -> bytes:
+            download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s, read_token)
+            return bytes((await download.read_chunk(0)).data)
+
+        shard_index = get_shard_index(run_id)
+        operation = f"reading blob_id={blob_id.hex()} of run_id={run_id}"
+        async with _limit_duration(operation, timeout_s, {}) as failures:
+            indices = self._order_replicas(shard_index)
+            return await self._retry_transfer(shard_index, indices, download_chunk, failures)
+
     def list_links(self, shard_index: int) -> list[BlobLink]:
         replica_count = len(self._shards[shard_index])
         return [self._get_link(shard_index, index) for index in range(replica_count)]
