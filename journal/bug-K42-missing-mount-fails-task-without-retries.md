@@ -13,3 +13,6 @@
 An empty mount point and a directory from which the file was deleted give the same exception and the same `stat`. Only running the
 function on another worker tells them apart, and that is the repeat after an exception which `retries=0` forbids: a task that sends a
 request and then misses a file would send it once per worker. With one retry, the task already moves to another worker.
+
+**Attempt.** A build counted `ENOENT` as a fault of the worker, as it does `ESTALE`. The `K42` case passed. But a task with `retries=0` that appends a line and then opens a file
+which exists nowhere appended five lines on four workers, instead of one.

@@ -24,6 +24,20 @@ kept, and this one did not run on 0.4.0.
 | K55 | **Not reproduced** up to a load average of 284; the original was 480. In `harness peak`, each of the four elections after the start followed an injected fault, and the other shard kept its first leader. |
 | K56 | **Not reproduced.** The fixed crash of `leader_change_crashes_busy_workers.py` fits the exit under overload with leader changes, but the logs are lost, so that is not proved. The soak was not repeated. |
 
-## Tests and cost
+## Tests
 
-No new test, because no stall or exit was traced to the product. No change, and so no cost.
+The simulator has no CPUs, so pauses stand for starvation in `tests/simulation/test_overload.py`. The product is unchanged.
+
+| Row | Test, or why there is none |
+|---|---|
+| K51 | **None is possible.** No cause is known and no log remains, so a test has nothing to trigger. The original needs 1,000 workers on separate machines. In the simulator, 1,000 workers ran 40 runs of 500 parallel tasks with four pauses of 6 s, on two seeds. Two and four live workers were suspected, and the longest run took 3.7 s. That shows neither the stall nor its absence on real machines. |
+| K52 | **None is possible.** It happened once, on separate machines, and neither the clients' records nor the state of the run were collected. Finding 5 may have been the cause, which cannot be checked. |
+| K53 | An expected failure: workers that get 5% of the time need 15 s for work that this share does in 2 s, since each step waits for a CPU. It does not show the timeout of the worker list, which has not recurred. |
+| K54 | An expected failure: runs of a flood at 1.7 times the capacity are unfinished 15 s after it. A passing test shows that they all complete, each task once, within 1.1 times the pool's minimum. The single runs of other benchmarks left no record. |
+| K55 | An expected failure: replicas that get 40% of the time, with waits of up to 3 s, replace their leader. |
+| K56 | **None is possible.** The logs of the exit and of the vanished machine are lost, and neither has recurred. The first may not have been an exit ([final-check.md](final-check.md#an-exit-that-remains-unconfirmed)). Campaigns fail on any exit of a node, so a recurrence would show. |
+
+## Given up
+
+K54: work of 1.7 times the capacity for t seconds takes 1.7 t, under any scheduler. K53 and K55: a process that gets no CPU for seconds cannot be told from a lost one,
+so waiting for it would also delay each real failover by that time. [K73](bug-K69-recovery-time-bounds.md#k73-idle-workers-are-fixed-and-pauses-are-given-up) has an attempt at that trade for workers.

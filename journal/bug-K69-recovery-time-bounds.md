@@ -34,7 +34,15 @@ Every run ended, and the histories had no other violation.
 - **Equal priorities did not help,** but the load differed, and other sessions still had their shares. The third row is no control.
 
 That is evidence of CPU starvation for the load as a whole. No single late run was traced, and no idle cores were available for a
-control. The bound assumes spare capacity, and is unchanged. There is no test, since the trigger is a saturated machine.
+control. The bound assumes spare capacity, and is unchanged.
+
+### Given up
+
+`tests/simulation/test_overload.py` has an expected failure for each. K70: workers get 5% of the time, and a chain of 4 s takes 34 s against a bound of 22 s.
+K71: seven users submit eight times the capacity for 8 s, and a run takes 55 s against 34 s.
+
+No scheduler can meet the bound. It counts only a run's own work, but n accepted runs of work w on s slots cannot all end before n w / s, which exceeds 10 s + 3 w for a large n.
+Starved cores lengthen each task beyond its part of w. Only refusing such runs would avoid that, and a backlog is ordinary use.
 
 ## K73: idle workers are fixed, and pauses are given up
 
@@ -65,3 +73,10 @@ history in both cases, and cannot know whether the next silent worker will retur
 
 The large SIGTERM case of `test_join_faults.py` passed 48 of 48 times, with 12 copies at once on 9 cores, which is the original ratio.
 The load average was 49 to 94, and no worker was suspected. At the original rate of 8 in 176, that result has a probability of 11%.
+
+`test_drain_of_a_starved_worker_repeats_no_task` shows the suspected cause in the simulator: a draining worker that gets no CPU for 4 s is suspected, and 8 executions repeat. After 1 s none does.
+That the original failures had this cause is not proved, since their logs are lost.
+
+### Given up
+
+A worker that gets no CPU is silent, exactly as one whose machine is lost during its drain. The leader must take over the tasks of the second, so it repeats those of the first.

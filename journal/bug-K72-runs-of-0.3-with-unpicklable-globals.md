@@ -21,3 +21,6 @@ if the object is in an `lru_cache`. Repeating such calls is what 0.4.0 ended.
 No fix exists for a top level with an effect. A run of 0.3.0 stores neither the module's classes nor the settings of its connections, so only
 that top level can create them. Running it repeats its effects in every executor, which destroyed data in 0.3.0. The run fails with the line
 and the remedy instead.
+
+**Attempt.** A build allowed every call in such a top level. A module that opens its log with mode `"w"` then emptied that file after the upgrade. The run with the connection
+still failed, with the refusal of a global of 0.3.0.
