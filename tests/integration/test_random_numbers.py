@@ -200,6 +200,49 @@ def test_generator_in_several_taken_items_is_refused(compute_outputs, create_gen
         compute_outputs([draw_from_generator.bind(generators[key]) for key in keys])
 
 
+@pytest.mark.parametrize(
+    "convert",
+    [
+        collections.deque,
+        collections.UserList,
+        np.array,
+        lambda x: collections.UserDict(enumerate(x)),
+    ],
+)
+def test_generator_in_items_of_a_standard_container_is_refused(compute_outputs, convert):
+    build_items = caravel.task(lambda: convert([random.Random(1), *[random.Random(2)] * 2]))
+    items = build_items.bind()
+    nodes = [draw_from_generator.bind(items[index]) for index in range(3)]
+    assert compute_outputs(nodes[:2]) == [random.Random(seed).random() for seed in (1, 2)]
+    with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
+        compute_outputs(nodes)
+
+
+def test_generator_in_several_slices_is_refused(compute_outputs):
+    @caravel.task
+    def build_members():
+        members = [{"generator": item} for item in (random.Random(1), *[random.Random(2)] * 2)]
+        for member in members:
+            member["members"] = list(members)
+        return members
+
+    members = build_members.bind()
+    draw_all = caravel.task(lambda items: list(map(draw_from_model, items)), retries=0)
+    for keys in (slice(1), slice(1, None)), (slice(None, None, -1),):
+        expected = build_members()
+        nodes = [draw_all.bind(members[key]) for key in keys]
+        assert compute_outputs(nodes) == [draw_all(expected[key]) for key in keys]
+    for keys in (slice(2), slice(2, 3)), (slice(1), slice(1)):
+        with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
+            compute_outputs([draw_all.bind(members[key]) for key in keys])
+
+
+def test_slice_that_is_only_read_shares_no_generator_of_an_item(compute_outputs):
+    generators = caravel.task(lambda: list(map(random.Random, range(2)))).bind()
+    nodes = [draw_from_generator.bind(generators[0]), caravel.task(len).bind(generators[:])]
+    assert compute_outputs(nodes) == [random.Random(0).random(), 2]
+
+
 def test_generator_in_one_taken_item_keeps_its_stream(compute_outputs):
     @caravel.task
     def build_loaders():
@@ -349,8 +392,16 @@ def test_two_functions_in_two_runs_draw_distinct_numbers(client):
         client.submit(draw_noise.bind(generator)).result(60)
 
 
-@pytest.mark.xfail(strict=True, reason="N93: only items of lists, tuples and dicts are compared")
+class GeneratorPool:
+    def __init__(self, generators):
+        self.generators = generators
+
+    def __getitem__(self, index):
+        return self.generators[index]
+
+
+@pytest.mark.xfail(strict=True, reason="N93: only items of standard containers are compared")
 def test_generator_in_items_of_own_class_is_refused():
-    generators = caravel.task(lambda: collections.deque([random.Random(1)] * 2)).bind()
+    generators = caravel.task(lambda: GeneratorPool([random.Random(1)] * 2)).bind()
     with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
         caravel.run_sequential([draw_from_generator.bind(generators[index]) for index in (0, 1)])

@@ -4,10 +4,11 @@ import collections
 import operator
 from typing import Any
 
-from caravel.graph.nodes import Binding
+from caravel.graph.nodes import Binding, Node, item_slices
 from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import OrderedGraph, build_serialization_error
 from caravel.protocol.limits import MAX_NAME_LENGTH
+from caravel.serialization.item_generators import ItemKey, get_slice_bounds
 from caravel.serialization.modules.code_paths import GlobalPath
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 from caravel.serialization.shared_state import shared_state
@@ -110,17 +111,19 @@ class FunctionTable:
         captures = set()
         for node, binding in zip(self._graph.nodes, self.bindings, strict=True):
             if node.task.function is operator.getitem and len(node.arguments) == 2:
-                keys_by_input[id(node.arguments[0])].append(node.arguments[1])
+                keys_by_input[id(node.arguments[0])].append(_get_item_key(node))
                 captures.add(binding.capture)
-        rows = dict.fromkeys(
-            tuple(key if _is_storable_key(key) else None for key in row)
-            for row in keys_by_input.values()
-            if len(row) > 1
-        )
+        rows = dict.fromkeys(tuple(row) for row in keys_by_input.values() if len(row) > 1)
         for capture in captures if rows else ():
             if stored := decode_function(self.data[capture]):
                 stored.item_keys = list(map(list, rows))
                 self.data[capture] = encode_function(stored)
+
+
+def _get_item_key(node: Node[Any]) -> ItemKey:
+    if _is_storable_key(key := node.arguments[1]):
+        return key  # type: ignore[no-any-return]
+    return get_slice_bounds(item_slices[node]) if node in item_slices else None
 
 
 def _is_storable_key(key: object) -> bool:

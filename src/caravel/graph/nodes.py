@@ -97,6 +97,8 @@ class Node(Dependency, Generic[R_co]):
     def __getitem__(self, key: Any) -> "Node[Any]":
         """Return a node for that item of this call's output. `key` may be a node."""
         node = _get_item.bind(self, key)
+        if type(key) is slice:
+            item_slices[node] = key
         if type(key) is not str and not isinstance(key, numbers.Integral):
             return node
         # With one node for each item, a run knows whether several tasks hold that item.
@@ -142,6 +144,7 @@ _MAX_SCANNED_TUPLE_LENGTH = 128
 _item_nodes = weakref.WeakValueDictionary[tuple[int, type, object], Node[Any]]()
 # How often `node[key]` has returned an existing node. Earlier releases created another for some.
 item_repeat_counts = weakref.WeakKeyDictionary[Node[Any], int]()
+item_slices = weakref.WeakKeyDictionary[Node[Any], slice]()  # A node has only a pickle of it.
 _get_output_roots = operator.attrgetter("output_roots")
 
 

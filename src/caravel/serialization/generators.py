@@ -17,7 +17,7 @@ from typing import Any
 
 from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
 from caravel.serialization.classes import has_base_class
-from caravel.serialization.item_generators import find_common_ids
+from caravel.serialization.item_generators import ItemKey, find_common_ids
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.modules.setup_registry import get_members
 from caravel.serialization.reducers import is_process_singleton
@@ -47,7 +47,7 @@ SHARED_GENERATOR_KEY = -1
 class _GeneratorTracker(threading.local):
     def __init__(self) -> None:
         self.run_generators: list[object] = []  # Held by the current function's state.
-        self.item_keys: list[list[int | str | None]] = []  # Those of the current `StoredFunction`.
+        self.item_keys: list[list[ItemKey]] = []  # Those of the current `StoredFunction`.
         self.loaded_generators = collections.deque[tuple[int, object]](
             maxlen=MAX_TRACKED_GENERATOR_COUNT
         )

@@ -1,34 +1,50 @@
 """Finds the random generators that the tasks of several `node[key]` take from one output."""
 
+import collections
 import gc
 import types
 from typing import Any
+
+# A tuple has the bounds of a slice. None stands for a key of another type.
+ItemKey = int | str | tuple[int | None, int | None, int | None] | None
 
 _SEVERAL_ITEMS = -1
 # A pickle has these by reference, and they reach the state of the whole process.
 _OPAQUE_TYPES = type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType
 
 
-def find_common_ids(container: Any, key: Any, key_lists: list[list[int | str | None]]) -> set[int]:
+def find_common_ids(container: Any, key: Any, key_lists: list[list[ItemKey]]) -> set[int]:
     """Return the `id` of each object that several tasks certainly take from `container`.
 
     `key_lists` has the keys of each output. That of `container` is one of those with `key`.
     """
+    items = _unwrap_container(container)
     if isinstance(key, slice):
-        return set()
-    stored_key = key if type(key) in (int, str) else None
-    id_sets = [
-        _find_repeated_ids(container, _select_items(container, keys))
-        for keys in key_lists
-        if stored_key in keys
-    ]
+        if (bounds := get_slice_bounds(key)) is None or not isinstance(items, list):
+            return set()
+        groups = (_select_slices(items, keys) for keys in key_lists if bounds in keys)
+    else:
+        stored_key = key if type(key) in (int, str) else None
+        groups = (
+            [[item] for item in _select_items(items, keys)]
+            for keys in key_lists
+            if stored_key in keys
+        )
+    id_sets = [_find_repeated_ids(container, item) for item in groups]
     return set.intersection(*id_sets) if id_sets else set()
 
 
-def _find_repeated_ids(container: object, items: list[object]) -> set[int]:
-    item_ids = set(map(id, items))
+def get_slice_bounds(key: slice) -> ItemKey:
+    bounds = key.start, key.stop, key.step
+    is_plain = all(item is None or (type(item) is int and abs(item) < 2**63) for item in bounds)
+    return bounds if is_plain and key.step != 0 else None
+
+
+def _find_repeated_ids(container: object, groups: list[list[object]]) -> set[int]:
+    """Each of `groups` has the items that one task takes."""
+    item_ids = {id(item) for group in groups for item in group}
     holder_indices: dict[int, int] = {}
-    for index, item in enumerate(items):
+    for index, item in ((index, item) for index, group in enumerate(groups) for item in group):
         pending_values = [item]
         while pending_values:  # Each object is expanded at most twice.
             value = pending_values.pop()
@@ -45,17 +61,35 @@ def _find_repeated_ids(container: object, items: list[object]) -> set[int]:
     return {key for key, index in holder_indices.items() if index == _SEVERAL_ITEMS}
 
 
-def _select_items(container: Any, keys: list[Any]) -> list[object]:
+def _unwrap_container(container: Any) -> list[Any] | dict[Any, Any]:
     """Another class's `__getitem__` could have effects, so its items are not read."""
+    cls = type(container)
+    method = getattr(cls, "__getitem__", None)
+    if method in (collections.UserDict.__getitem__, collections.UserList.__getitem__):
+        container = container.data
+    elif (cls.__module__, cls.__name__) == ("numpy", "ndarray"):
+        return list(container) if container.ndim == 1 and container.dtype == object else {}
     if isinstance(container, dict):
-        if None in keys:
-            return list(dict.values(container))
-        return [
-            dict.__getitem__(container, key) for key in keys if dict.__contains__(container, key)
-        ]
-    if not isinstance(container, list | tuple):
-        return []
-    items = list(container)
-    if None in keys:
+        return container
+    is_sequence = isinstance(container, list | tuple) or method is collections.deque.__getitem__
+    return list(container) if is_sequence else {}
+
+
+def _select_slices(items: list[Any], keys: list[ItemKey]) -> list[list[object]]:
+    return [
+        items[slice(*key)] if isinstance(key, tuple) else _select_items(items, [key])
+        for key in keys
+        if key is not None
+    ]
+
+
+def _select_items(items: list[Any] | dict[Any, Any], keys: list[Any]) -> list[object]:
+    """A task that takes a slice counts as one that takes all items, so it shares none alone."""
+    takes_all = any(key is None or isinstance(key, tuple) for key in keys)
+    if isinstance(items, dict):
+        if takes_all:
+            return list(dict.values(items))
+        return [dict.__getitem__(items, key) for key in keys if dict.__contains__(items, key)]
+    if takes_all:
         return items
     return [items[key] for key in keys if type(key) is int and -len(items) <= key < len(items)]

@@ -123,11 +123,12 @@ class TaskSeeder:
     def __init__(self) -> None:
         self._task_seed = b""  # Empty outside a task.
         self._draw_count = 0  # The seeds that the task has drawn for its own graphs.
+        self._has_forked = False
 
     def seed_generators(self, task_seed: bytes) -> None:
         """`task_seed` is empty for a run from before 0.4.0."""
         self._task_seed = task_seed or build_task_seed(os.urandom(RANDOM_SEEDS_SIZE), 0)
-        self._draw_count = 0
+        self._draw_count, self._has_forked = 0, False
         for name, offset in _OFFSETS.items():
             if (module := sys.modules.get(name)) is not None:
                 _GENERATORS[offset].set_seed(module, self._get_seed(offset))
@@ -142,9 +143,13 @@ class TaskSeeder:
         reseeding_log.record_plan(seeds)
         return seeds
 
+    def record_fork(self) -> None:
+        self._has_forked = True
+
     def find_drawn_mask(self) -> int:
         """Return a bit for each generator that the task, or a graph that it built, draws from."""
-        mask = 0b111 if self._draw_count else 0
+        # A forked child may draw from its copy of each generator but that of `random`.
+        mask = 0b111 if self._draw_count else 0b110 if self._has_forked else 0
         for name, offset in _OFFSETS.items():
             if (module := sys.modules.get(name)) is not None:
                 mask |= _GENERATORS[offset].has_drawn(module) << offset // _SEED_SIZE
@@ -164,7 +169,7 @@ class TaskSeeder:
     @contextlib.contextmanager
     def seed_temporarily(self, task_seed: bytes) -> Iterator[None]:
         """Enclose a task that runs in a client, or inside another task."""
-        outer_seed, outer_count = self._task_seed, self._draw_count
+        outer_state = self._task_seed, self._draw_count, self._has_forked
         with contextlib.ExitStack() as stack:
             for generator in _GENERATORS.values():
                 if (module := sys.modules.get(generator.module_name)) is not None:
@@ -173,12 +178,13 @@ class TaskSeeder:
             try:
                 yield
             finally:
-                self._task_seed, self._draw_count = outer_seed, outer_count
+                self._task_seed, self._draw_count, self._has_forked = outer_state
 
     def start_executor(self) -> None:
         """Call this after a fork, so that code before the first task draws its own numbers."""
         self.seed_generators(b"")
         if self not in sys.meta_path:
+            os.register_at_fork(before=self.record_fork)
             sys.meta_path.insert(sys.meta_path.index(importlib.machinery.PathFinder), self)
 
     def find_spec(self, name: str, path: Any = None, target: object = None) -> Any:

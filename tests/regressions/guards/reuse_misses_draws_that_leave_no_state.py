@@ -1,5 +1,5 @@
 # case: restored_state known-issue: N376
-# case: forked_child known-issue: N376
+# case: forked_child
 # marks: slow
 """`reuse=` returns the numbers of another seed, if the task's draws leave its generator unchanged.
 

@@ -4,6 +4,7 @@ import msgspec
 
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.structs import Record
+from caravel.serialization.item_generators import ItemKey
 
 # Releases before 0.3.0 stored a serialized value, whose first byte is a small number.
 _HEADER = b"F\x01"
@@ -26,7 +27,7 @@ class StoredFunction(Record):
     # Each is an index into the payload's instances, and one into its `memory_guards.list_views`.
     guarded_regions: list[tuple[int, int]] = []
     # For the function of `node[key]`: for each output with several item tasks, their keys.
-    item_keys: list[list[int | str | None]] = []  # None stands for a key of another type.
+    item_keys: list[list[ItemKey]] = []
 
 
 _decode_function = msgspec.msgpack.Decoder(StoredFunction).decode
