@@ -204,8 +204,11 @@ def test_permissions_of_secrets_are_restored(tmp_path, monkeypatch, landlock_pre
 
     monkeypatch.setattr(task_isolation, "build_isolated_command", refuse_namespace)
     monkeypatch.setattr(task_isolation, "_LANDLOCK_PATH_PREFIXES", landlock_prefixes)
-    with caravel.LocalCluster(1, 1, replicas=1, directory=tmp_path / ".caravel") as cluster:
-        paths = [cluster.directory, cluster.cluster_file, cluster.directory / "store-0-0"]
+    directory = tmp_path / ".caravel"
+    with caravel.LocalCluster(1, 1, replicas=1, directory=directory):
+        (staging_path := directory / ".cluster.toml.staging").touch(mode=0o600)
+    with caravel.LocalCluster(1, 1, replicas=1, directory=directory) as cluster:
+        paths = [directory, cluster.cluster_file, directory / "store-0-0", staging_path]
         expected = get_permissions(paths)
         for _ in range(2):
             run_task(cluster, expose_paths, paths)

@@ -52,7 +52,9 @@ def prepare_task_isolation(
     can_use_landlock = mode == "required" or all(
         path.startswith(_LANDLOCK_PATH_PREFIXES) for path in real_paths
     )
-    guard_variables = {GUARDED_PATHS_VARIABLE: json.dumps(real_paths)}
+    # A hidden directory does not protect the modes of its files.
+    guarded_paths = sorted({*real_paths, str(get_staging_path(cluster_file))})
+    guard_variables = {GUARDED_PATHS_VARIABLE: json.dumps(guarded_paths)}
     errors = []
     for uses_landlock in (False, True) if can_use_landlock else (False,):
         settings = json.dumps(

@@ -1,6 +1,5 @@
 # known-issue: K63
 # requires: root
-# marks: intermittent
 """K63: under Landlock, a task's `chmod` lets another account open `cluster.toml` for a moment.
 
 The nodes run without CAP_SYS_ADMIN, so they use Landlock. A process of the account `nobody` polls
@@ -54,8 +53,11 @@ with start_cluster() as (cluster, directory):
     directory.parent.chmod(0o755)  # As /var/lib is.
     path = str(cluster.cluster_file)
     assert os.waitpid(poll_file(path, 0.5), 0)[1] == 0
-    pid = poll_file(path, 8)
+    pid, got = poll_file(path, 60), {"task": False}
     with cluster.connect(user="ada") as client:
-        got = {"task": client.submit(widen_permissions.bind(path)).result(TIMEOUT_S)}
-    got["other account"] = os.waitpid(pid, 0)[1] != 0
+        # On a busy machine one task can miss the race, so they repeat until the poll ends.
+        while "other account" not in got:
+            got["task"] |= client.submit(widen_permissions.bind(path)).result(TIMEOUT_S)
+            if (status := os.waitpid(pid, os.WNOHANG))[0]:
+                got["other account"] = status[1] != 0
 exit_with_verdict({"task": False, "other account": False}, got)
