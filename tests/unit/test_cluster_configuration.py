@@ -1,6 +1,7 @@
 import base64
 import os
 import stat
+from pathlib import Path
 
 import click
 import pytest
@@ -22,6 +23,7 @@ from caravel.configuration.cluster_file import (
 from caravel.configuration.machine_capacity import get_memory_capacity
 from caravel.protocol.errors import CaravelError, ConfigurationError
 from caravel.transport.credentials import create_node_credentials, issue_credentials
+from caravel.transport.tls import verify_node_certificate
 
 
 @pytest.fixture
@@ -164,3 +166,18 @@ def test_restart_delay_doubles_to_a_bound_and_resets():
         delays.append(compute_restart_delay(delays[-1], uptime_s=0.1))
     assert delays[1:] == [0.1, 0.2, 0.4, 0.8, 1.6, 3.2, 6.4, 10.0, 10.0]
     assert compute_restart_delay(10.0, uptime_s=60.0) == 0.1
+
+
+def test_certificate_of_another_authority_is_refused(tmp_path):
+    old_credentials = add_certificates(create_node_credentials(), tmp_path)
+    verify_node_certificate(old_credentials)
+    verify_node_certificate(add_certificates(old_credentials, tmp_path))
+    with pytest.raises(ConfigurationError, match="does not match ca_certificate"):
+        verify_node_certificate(old_credentials)
+
+
+def test_file_that_was_truncated_during_a_read_is_read_again(config, tmp_path, monkeypatch):
+    save_cluster_config(config, path := tmp_path / "cluster.toml")
+    texts = iter(["", *[path.read_text()] * 2])
+    monkeypatch.setattr(Path, "read_text", lambda *arguments, **options: next(texts))
+    assert load_cluster_config(path) == config

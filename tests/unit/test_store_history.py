@@ -341,3 +341,12 @@ def test_corrupt_row_of_a_received_file_costs_at_most_its_run(history, tmp_path,
     else:
         with pytest.raises(CaravelError, match="lost to disk corruption"):
             asyncio.run(history.read_detail("1", "archive"))
+
+
+def test_file_without_a_schema_replaces_no_kept_history(history, path):
+    add_run(history, 1)
+    asyncio.run(history.sync())
+    history.keep_unusable_file()
+    path.touch()  # A crash follows the creation of the next file.
+    history.keep_unusable_file()
+    assert path.with_suffix(".corrupt").stat().st_size > 0

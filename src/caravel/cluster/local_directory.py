@@ -80,8 +80,8 @@ def prepare_local_cluster(
     _validate_reopening(config, directory, shard_count, replica_count)
     if object_storage is not None:
         _validate_object_storage(object_storage, config.object_storage, directory)
-    if all(map(find_original_directory, list_replica_directories(directory))):
-        return _separate_copy(config, directory, reservations)
+    if original_directories := _find_original_directories(directory):
+        return _separate_copy(config, directory, original_directories, reservations)
     shards = _reserve_addresses(config.shards, reservations)
     if shards != config.shards:
         config = replace(config, shards=shards, address_version=config.address_version + 1)
@@ -89,8 +89,21 @@ def prepare_local_cluster(
     return config
 
 
+def _find_original_directories(directory: Path) -> dict[Path, Path]:
+    """Map each replica directory of a copied cluster to its original. Otherwise return none."""
+    found = {path: find_original_directory(path) for path in list_replica_directories(directory)}
+    if (known_original := next(filter(None, found.values()), None)) is None:
+        return {}
+    # A replica that has started empty, on either side, no longer shares its origin.
+    originals = {path: found[path] or known_original.with_name(path.name) for path in found}
+    return originals if all(map(Path.is_dir, originals.values())) else {}
+
+
 def _separate_copy(
-    config: ClusterConfig, directory: Path, reservations: contextlib.ExitStack
+    config: ClusterConfig,
+    directory: Path,
+    original_directories: dict[Path, Path],
+    reservations: contextlib.ExitStack,
 ) -> ClusterConfig:
     """Give a copied directory its own ID, secret and ports, so that no older file reaches it."""
     if config.object_storage is not None:
@@ -98,7 +111,7 @@ def _separate_copy(
             f"directory={directory} is a copy, and would delete the original cluster's blobs in "
             f"bucket={config.object_storage.bucket}; to move the cluster, rename the original"
         )
-    _require_own_files(directory)
+    _require_own_files(directory, original_directories)
     with contextlib.ExitStack() as original_reservations:
         _reserve_addresses(config.shards, original_reservations)
         config.shards = _reserve_addresses(config.shards, reservations)
@@ -114,7 +127,7 @@ def _separate_copy(
     separated_file.replace(directory / CLUSTER_FILE_NAME)
     sync_path(directory)
     for replica_directory in list_replica_directories(directory):
-        (replica_directory / ORIGIN_FILE_NAME).unlink()
+        (replica_directory / ORIGIN_FILE_NAME).unlink(missing_ok=True)
     logger.warning(
         "directory=%s is a copy, and is now a separate cluster; issue new files to its users",
         directory,
@@ -122,10 +135,8 @@ def _separate_copy(
     return config
 
 
-def _require_own_files(directory: Path) -> None:
-    for replica_directory in list_replica_directories(directory):
-        original_directory = find_original_directory(replica_directory)
-        assert original_directory is not None
+def _require_own_files(directory: Path, original_directories: dict[Path, Path]) -> None:
+    for replica_directory, original_directory in original_directories.items():
         for path in replica_directory.iterdir():
             original_path = original_directory / path.name
             if path.exists() and original_path.exists() and path.samefile(original_path):

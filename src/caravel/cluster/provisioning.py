@@ -22,9 +22,9 @@ from caravel.configuration.cluster_file import (
 from caravel.protocol.errors import ConfigurationError
 from caravel.raft.directory import (
     RaftDirectory,
+    TmpfsMarker,
     copy_owner,
     force_verify_replica,
-    remove_continuity_marker,
 )
 from caravel.raft.directory_origin import ORIGIN_FILE_NAME
 from caravel.store.identity import build_shard_identity, initialize_replica
@@ -137,7 +137,9 @@ def remove_continuity_markers(directory: Path) -> None:
         config = load_cluster_config(directory / CLUSTER_FILE_NAME)
         for shard_index, addresses in enumerate(config.shards):
             for replica_index in range(len(addresses)):
-                remove_continuity_marker(build_shard_identity(config, shard_index), replica_index)
+                identity = build_shard_identity(config, shard_index)
+                path = directory / get_replica_name(shard_index, replica_index)
+                TmpfsMarker(identity, replica_index, path).remove_unless_foreign()
 
 
 def remove_cluster_directory(directory: Path) -> None:
@@ -166,7 +168,11 @@ def create_shard(cluster_file: Path, addresses: list[str]) -> int:
 def force_verify(
     config: ClusterConfig, shard_index: int, replica_index: int, replica_directory: Path
 ) -> None:
+    # Imported here, so that the other commands start without loading the store.
+    from caravel.store.history.run_history import RunHistory
+    from caravel.store.snapshot_files import HISTORY_FILE_NAME
+
     config.validate_replica(shard_index, replica_index)
-    force_verify_replica(
-        replica_directory, build_shard_identity(config, shard_index), replica_index
-    )
+    identity = build_shard_identity(config, shard_index)
+    history = RunHistory(replica_directory / HISTORY_FILE_NAME)
+    force_verify_replica(replica_directory, identity, replica_index, history.keep_unusable_file)

@@ -10,7 +10,7 @@ from typing import Annotated
 import msgspec
 from msgspec.structs import replace
 
-from caravel.configuration.private_files import write_private_file
+from caravel.configuration.private_files import read_private_text, write_private_file
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.protocol.limits import MAX_SHARD_COUNT
 from caravel.protocol.shard_map import ShardMap, ShardVersion
@@ -97,7 +97,7 @@ def resolve_cluster_file(cluster_file: str | Path | None = None) -> Path:
 def load_cluster_config(cluster_file: str | Path | None = None) -> ClusterConfig:
     path = resolve_cluster_file(cluster_file)
     try:
-        config = _decode_cluster_config(path.read_text(encoding="utf-8-sig"))
+        config = _decode_cluster_config(read_private_text(path))
     except OSError as error:
         raise ConfigurationError(
             f"cannot read cluster_file={path}: {error.strerror}; start a cluster with "

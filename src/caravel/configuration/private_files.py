@@ -18,6 +18,14 @@ def get_staging_path(path: Path) -> Path:
     return path.with_name(f".{path.name}.staging")
 
 
+def read_private_text(path: Path) -> str:
+    """Read `path` as UTF-8. The second write after its opening can truncate the open file."""
+    text = path.read_text(encoding="utf-8-sig")
+    while path.is_file() and (next_text := path.read_text(encoding="utf-8-sig")) != text:
+        text = next_text
+    return text
+
+
 def write_private_file(path: Path, content: bytes) -> None:
     """Replace `path` with `content` atomically and durably, with mode 0600 and the same owner."""
     path = path.resolve()  # A symbolic link stays one.

@@ -82,6 +82,7 @@ class MeasureDisk(Message):
 class DiskSpace(Message):
     free_size: int
     total_size: int
+    is_refusing: bool = False  # It has refused a blob for lack of space in the last seconds.
 
 
 RequestBody = (

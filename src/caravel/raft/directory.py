@@ -5,7 +5,7 @@ import hashlib
 import os
 import stat
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from pathlib import Path
 from random import SystemRandom
@@ -56,6 +56,11 @@ class TmpfsMarker:
         if self._descriptor is None:
             self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
         os.pwrite(self._descriptor, data + self._suffix, 0)
+
+    def remove_unless_foreign(self) -> None:
+        """Keep the marker of another directory, such as the running original of a copy."""
+        if len(self.read()) < len(self._suffix):
+            self.remove()
 
     def remove(self) -> None:
         self.close()
@@ -136,7 +141,12 @@ def initialize_raft_directory(directory: Path, identity: str) -> None:
         initialize_wal(raft_directory.wal)
 
 
-def force_verify_replica(directory: Path, identity: str, replica_index: int) -> None:
+def force_verify_replica(
+    directory: Path,
+    identity: str,
+    replica_index: int,
+    keep_files: Callable[[], None] = lambda: None,
+) -> None:
     """Make a stopped replica count as verified. Commits that it lacks may be lost permanently."""
     if not directory.is_dir():
         raise ConfigurationError(
@@ -148,7 +158,8 @@ def force_verify_replica(directory: Path, identity: str, replica_index: int) -> 
     ):
         marker.remove()  # With fs.protected_regular, not even root can open another account's.
         # The disk does not show how far the shard had advanced. No count reaches the Unix time.
-        RaftStorage(raft_directory.wal, marker, SystemRandom()).force_verification(int(time.time()))
+        storage = RaftStorage(raft_directory.wal, marker, SystemRandom())
+        storage.force_verification(int(time.time()), keep_files)
         copy_owner(directory, [_get_marker_path(identity, replica_index), *directory.iterdir()])
 
 

@@ -120,14 +120,21 @@ class RaftStorage:
         next_index = recovered.first_index + len(recovered.entries)
         self.write(WriteBatch(recovered.hard_state, recovered.commit_index, next_index, []))
 
-    def force_verification(self, min_term: int = 0) -> None:
+    def force_verification(
+        self, min_term: int = 0, keep_files: Callable[[], None] = lambda: None
+    ) -> None:
         """Make the replica count as verified, whatever it has lost.
 
         `min_term` should exceed every term and membership version that the shard has reached.
         A log of the abandoned history then wins no election, and no client refuses the new leader.
+        `keep_files` is called if the next start will discard state that the log cannot rebuild.
         """
         records, is_corrupt = self._wal.recover()
         recovered = _replay_records(records)
+        assert recovered.snapshot is not None
+        # After the rewrite below, a start cannot tell that the log has lost records.
+        if (is_corrupt or not records) and recovered.snapshot.index == 0:
+            keep_files()
         state = replace(recovered.hard_state, is_forked=False)
         if min_term > state.term:
             state = replace(state, term=min_term, voted_for=None)

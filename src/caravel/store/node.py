@@ -20,6 +20,7 @@ from caravel.store.endpoints import ReplicaEndpoints
 from caravel.store.replica import Replica
 from caravel.store.snapshot_files import HISTORY_FILE_NAME
 from caravel.transport.listener import Listener
+from caravel.transport.tls import verify_node_certificate
 
 # Run state has no reference cycles, and each collection traverses its per-task lists.
 GC_THRESHOLD = 50_000
@@ -58,6 +59,7 @@ def run_store_node(
             await replica.stop()
         return replica
 
+    verify_node_certificate(config.credentials)
     limit_heap_fragmentation()
     os.umask(0o077)  # The files hold users' code, outputs and environment variables.
     with contextlib.suppress(OSError):  # The replica's start reports an unusable directory.

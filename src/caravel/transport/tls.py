@@ -1,5 +1,6 @@
 """TLS 1.3 contexts. TLS authenticates the node; the handshake then authenticates the caller."""
 
+import contextlib
 import functools
 import ssl
 
@@ -8,6 +9,7 @@ from caravel.transport.credentials import Credentials
 
 # Every node presents this name, so a node can change its address without a new certificate.
 NODE_SERVER_NAME = "node.caravel.internal"
+_VALIDITY_PERIOD_CODES = (9, 10)  # X509_V_ERR_CERT_NOT_YET_VALID, X509_V_ERR_CERT_HAS_EXPIRED
 
 
 def get_client_context(credentials: Credentials) -> ssl.SSLContext | None:
@@ -41,6 +43,26 @@ def create_server_context(credentials: Credentials) -> ssl.SSLContext | None:
             "copy it from the directory that `caravel init` wrote"
         ) from None
     return context
+
+
+def verify_node_certificate(credentials: Credentials) -> None:
+    """Raise ConfigurationError if users would reject `certificate_file`. Nodes never use it."""
+    client_context = get_client_context(credentials)
+    if client_context is None or (server_context := create_server_context(credentials)) is None:
+        return
+    to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(to_client, to_server, server_hostname=NODE_SERVER_NAME)
+    server = server_context.wrap_bio(to_server, to_client, server_side=True)
+    try:
+        for endpoint in (client, server, client):
+            with contextlib.suppress(ssl.SSLWantReadError):
+                endpoint.do_handshake()
+    except ssl.SSLCertVerificationError as error:
+        if error.verify_code not in _VALIDITY_PERIOD_CODES:  # A wrong clock must stop no replica.
+            raise ConfigurationError(
+                f"certificate_file={credentials.certificate_file} does not match ca_certificate "
+                f"({error.verify_message}); copy both from the same `caravel init`"
+            ) from None
 
 
 def _configure_context(context: ssl.SSLContext) -> ssl.SSLContext:

@@ -1,11 +1,13 @@
 # marks: slow
 # case: --log
 # case: --snapshot
+# case: --log --force-verify
 """P4, DUR2, N345: one flipped bit in the log or snapshot destroys the only replica's intact history.
 
 The fix of N345 renames a history that it cannot use. Two paths still lose its runs for good:
 the default flips a bit in the log's first record, and the start unlinks history.sqlite.
 --snapshot: the bit is in the snapshot. The start renames the file, but unlinks history.sqlite-wal.
+--force-verify: `caravel shard force-verify` replaces the corrupt log before the first start.
 
 --control: no bit is flipped.
 """
@@ -62,6 +64,9 @@ def main():
                 data[60] ^= 1
                 path.write_bytes(data)
                 print(f"flipped a bit of {path.name}")
+        if "--force-verify" in sys.argv:
+            options = "--shard=0", "--replica=0", "--accept-data-loss"
+            cluster.run_command("shard", "force-verify", *options)
         cluster.start_replicas()
         wait_until(cluster.list_replicas, 30, "a start")
         print(cluster.run_command("shard", check=False).stdout)

@@ -33,6 +33,7 @@ CHANGE_TIME_RESOLUTION_NS = 20 * 10**6
 _MAX_CACHED_VERIFICATION_COUNT = 4096
 _STORAGE_KINDS = {"disk", "object_storage"}
 _SYNC_FILE_RANGE_WAIT_BEFORE, _SYNC_FILE_RANGE_WRITE = 1, 2
+_REFUSAL_LIFETIME_S = 5.0  # A refused upload is repeated at least every 1.5 s.
 
 _sync_file_range = ctypes.CDLL(None, use_errno=True).sync_file_range
 _sync_file_range.argtypes = ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint
@@ -54,6 +55,7 @@ class BlobFiles:
         self.table_path = self._root / "small.sqlite"
         self.intact_time_path = self._root / "intact-time"
         self._storage_kind = storage_kind
+        self._refusal_expiry_time = 0.0
         self._verification_times_ns: dict[BlobId, int] = {}
         self._partitions = [self._root / f"{index:02x}" for index in range(PARTITION_COUNT)]
         table_name = self.table_path.name
@@ -87,12 +89,13 @@ class BlobFiles:
 
     def measure_disk(self) -> DiskSpace:
         usage = shutil.disk_usage(self._root)
-        return DiskSpace(usage.free, usage.total)
+        return DiskSpace(usage.free, usage.total, time.monotonic() < self._refusal_expiry_time)
 
     def check_free_space(self, write_size: int) -> None:
         usage = shutil.disk_usage(self._root)
         min_free_size = min(MIN_FREE_BLOB_DISK_SIZE, usage.total // 20)
         if usage.free - write_size < min_free_size:
+            self._refusal_expiry_time = time.monotonic() + _REFUSAL_LIFETIME_S
             raise OSError(
                 errno.ENOSPC,
                 f"the disk is full: free_size={usage.free} minus {write_size=} is below "

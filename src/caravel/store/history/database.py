@@ -207,6 +207,8 @@ def may_have_runs(path: Path) -> bool:
         contextlib.suppress(*SQLITE_ERRORS),
         contextlib.closing(open_connection(path)) as connection,
     ):
+        if not connection.execute("SELECT 1 FROM sqlite_master LIMIT 1").fetchall():
+            return False  # A crash came before its schema was written.
         return bool(connection.execute("SELECT 1 FROM runs LIMIT 1").fetchall())
     return True
 

@@ -83,6 +83,10 @@ class DiskMonitor:
         is_unmeasured = self._is_majority(unmeasured_links)
         return is_unmeasured and self._get_log_size() > MAX_UNMEASURED_LOG_SIZE
 
+    def is_refusing_uploads(self) -> bool:
+        disks = (item.disk for item in self._measurements.values() if item.is_current)
+        return self._is_majority([disk for disk in disks if disk is not None and disk.is_refusing])
+
     def list_unfit_replicas(self, pending_size: int) -> list[list[int]]:
         """Return shrinking lists of the replica indices that a leadership transfer should avoid."""
         silent_indices = self._list_silent_replicas()

@@ -30,6 +30,7 @@ from caravel.store.leader.slot_waits import SlotWaitDetector
 from caravel.store.leader.stalls import (
     MIN_STALL_AGE_S,
     describe_stall,
+    describe_upload_wait,
     find_deadlocked_pools,
 )
 from caravel.store.runs.record import RunRecord, decode_record
@@ -53,6 +54,7 @@ class RunQueries:
         running_tasks: RunningTaskReader,
     ) -> None:
         self.describe_task_hold: Callable[[], str | None] = lambda: None
+        self.is_refusing_uploads: Callable[[], bool] = lambda: False
         self._slot_waits = SlotWaitDetector(registry, running_tasks)
         self._state = state
         self._raft = raft
@@ -175,6 +177,8 @@ class RunQueries:
             )
             if info.stall_reason is None and run.record.header.pool in self._get_deadlocked_pools():
                 info.stall_reason = DEADLOCK_REASON
+            if info.stall_reason is None and self.is_refusing_uploads():
+                info.stall_reason = describe_upload_wait(run.record)
         return info
 
     def _get_deadlocked_pools(self) -> set[str]:

@@ -93,6 +93,7 @@ class LeaderService:
             shard_index, state, raft, self.batcher, registry, self.admission, copier, self.peers
         )
         self.clients = ClientGateway(state, raft, self.batcher, self.workers, submissions)
+        self.clients.queries.is_refusing_uploads = self._disks.is_refusing_uploads
         self._check_disk_space()
         self._schedule_tick()
 

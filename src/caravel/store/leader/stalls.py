@@ -97,6 +97,13 @@ def find_deadlocked_pools(table: RunTable, registry: WorkerRegistry) -> set[str]
     return pools
 
 
+def describe_upload_wait(record: RunRecord) -> str | None:
+    """Call this while a majority refuses uploads. A run with small outputs still advances."""
+    if _has_recent_commit(record, time.time() - MIN_STALL_AGE_S):
+        return None
+    return "the store's disks refuse outputs for lack of space; free it with `caravel delete`"
+
+
 def _has_recent_commit(record: RunRecord, min_time: float) -> bool:
     return any(commit.committed_at >= min_time for commit in filter(None, record.commits))
 
