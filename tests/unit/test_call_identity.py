@@ -1,6 +1,9 @@
 """Which edits change the digests that `reuse` compares."""
 
+import itertools
 import pickle
+
+import pytest
 
 from caravel.serialization.classes import register_class
 from caravel.serialization.identity.pickles import PickleHasher
@@ -27,7 +30,8 @@ def test_values_that_a_task_can_tell_apart_have_distinct_digests():
 
 
 def test_set_order_and_string_identity_do_not_count():
-    first, second = set(range(0, 9, 8)), set(range(8, -1, -8))
+    pairs = (({x, y}, {y, x}) for x, y in itertools.combinations("abcdefghijklmnopqrstuvwxyz", 2))
+    first, second = next(pair for pair in pairs if list(pair[0]) != list(pair[1]))
     assert list(first) != list(second) and hash_value(first) == hash_value(second)
     assert hash_value(["band"] * 2) == hash_value(["band", "".join(["ba", "nd"])])
 
@@ -39,3 +43,11 @@ def test_token_of_an_attrs_class_ignores_its_randomized_hash():
         return register_class(namespace["Key"]).rpartition("-")[0]
 
     assert len(set(map(compute_token_prefix, [2**62, -(2**62), 2**55]))) == 1
+
+
+@pytest.mark.parametrize("set_type", [set, frozenset])
+@pytest.mark.parametrize("items", [[0, 8], [True, 9.0], [(-1,), (-2,)]])
+def test_order_of_a_set_of_numbers_counts(set_type, items):
+    values = [set_type(order) for order in itertools.permutations(items)]
+    digests = {PickleHasher().hash_pickle(pickle.dumps(value, 5)) for value in values}
+    assert len(digests) == len(set(map(tuple, values))) > 1

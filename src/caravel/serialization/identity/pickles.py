@@ -1,7 +1,7 @@
 """Hashes a pickle's instructions, without what differs between equal programs.
 
-That is the file names and line numbers of code, the order of a set of scalars or short tuples,
-and which equal ones are one object. Every other instruction counts.
+That is the file names and line numbers of code, the order of a set of scalars or short tuples
+that are not all numbers, and which equal ones are one object. All other instructions count.
 """
 
 import contextlib
@@ -119,5 +119,12 @@ def _sort_trailing_scalars(tokens: list[_Token]) -> None:
     start = len(tokens)
     while tokens[start - 1][0] == "scalar":
         start -= 1
-    if tokens[start - 1] == _MARK:
+    if tokens[start - 1] == _MARK and not _is_numeric([item for _, item in tokens[start:]]):
         tokens[start:] = sorted(tokens[start:], key=ascii)
+
+
+def _is_numeric(value: object) -> bool:
+    """A task sees the order of a set of numbers, which is equal in each process."""
+    if type(value) is list:
+        return all(map(_is_numeric, value))
+    return type(value) in (int, float) or value in (("NEWTRUE",), ("NEWFALSE",))
