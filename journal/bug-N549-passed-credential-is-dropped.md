@@ -18,7 +18,7 @@ It omits a credential only if that is the very object of fsspec's configuration,
 
 ## Limits
 
-A file system that is rebuilt from its JSON has a copy, so its credential counts as passed and is stored. And fsspec returns a cached
+Zarr's copy through JSON is [traced to its original](bug-N552-copied-file-system-stores-credential.md). fsspec returns a cached
 instance for equal options, so a passed credential counts as configured if the program has first created that same file system without it.
 
 ## Test

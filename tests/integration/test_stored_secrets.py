@@ -94,6 +94,8 @@ node = read_options.bind(fsspec.filesystem("file"), fsspec.filesystem("file", to
 graph = compile_outputs(node)
 data = b"".join([graph.plan.arguments, *(graph.plan.inline_blobs | graph.stored_blobs).values()])
 assert b"explicit" in data and b"from-shell" not in data
+copy = GLOBAL.from_json(json.dumps(json.loads(GLOBAL.to_json()) | {"asynchronous": True}))
+assert b"from-shell" not in compile_outputs(read_options.bind(copy)).plan.arguments
 passed = fsspec.filesystem("file", token="from-shell", auto_mkdir=False)
 assert b"from-shell" in compile_outputs(read_options.bind(passed)).plan.arguments
 with caravel.connect(sys.argv[1]) as client:

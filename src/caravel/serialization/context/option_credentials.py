@@ -57,10 +57,10 @@ def reduce_file_system(file_system: Any) -> Any:
     variable_options = parse_fsspec_variables(config, get_process_variables())
     items = _iterate_options(config.apply_config(cls, {}, variable_options), "")
     credentials = [item for item in items if _CREDENTIAL_NAME.search(item[0])]
-    omitted_keys = set()
+    omitted_keys, sources = set(), [options, *_list_source_options(cls, options)]
     for key, value in config.apply_config(cls, {}).items():
         # fsspec passes the configured object itself. An equal one is the program's own argument.
-        own_ids = {id(item) for _, item in _iterate_options(options.get(key), key)}
+        own_ids = {id(x) for item in sources for _, x in _iterate_options(item.get(key), key)}
         items = _iterate_options(value, f".{key}")
         if (
             any(id(x[1]) in own_ids and x in credentials for x in items)
@@ -71,6 +71,14 @@ def reduce_file_system(file_system: Any) -> Any:
         return NotImplemented
     options = {key: value for key, value in options.items() if key not in omitted_keys}
     return reduction[0], (cls, arguments, options), *reduction[2:]
+
+
+def _list_source_options(cls: Any, options: dict[str, Any]) -> list[dict[str, Any]]:
+    """Zarr makes an asynchronous copy of a file system through JSON. fsspec caches the original."""
+    if options.get("asynchronous") is not True:
+        return []
+    cached_options = (item.storage_options for item in list(cls._cache.values()))
+    return [item for item in cached_options if repr(item | {"asynchronous": True}) == repr(options)]
 
 
 # By the module in `OPTION_TABLE`: the options that the library derives from variables.
