@@ -14,6 +14,10 @@ The fingerprint covers the structure of a graph and its literals.
 
 ## Given up
 
+Built: the fingerprint also had the code of each function of the user, and the globals that it names. A job with another `RATE` was then
+refused, as it should be. But so was the restart of an unchanged job whose task prints the global `STARTED_AT = time.time()`, and that of a
+job with another log text. Both find their run today and on 0.4.0.
+
 A key exists so that a restarted job finds its run. Such a job commonly has globals and variables that differ at each start, such
 as a start time, a logger's file, a temporary directory or a scheduler's attempt number, and it may have been redeployed with a
 corrected function. The programs of the docs rely on this: comparing those would refuse their true repeats, after the first run's

@@ -26,3 +26,7 @@ can set without a system call, have the same effect. The attack needs a second a
 ## Test
 
 `tests/regressions/known/chmod_exposes_secret_under_landlock.py`, an expected failure.
+
+A model that had not written it reviewed the change that marked this test `intermittent`. It was weaker: the test could pass unnoticed, after
+a fix or if the script no longer showed the bug. The mark is removed. The script now repeats its task until the other account has read the
+file, for up to 60 s, instead of one task within 8 s. It showed the bug in 6 of 6 runs, three of them on one core.

@@ -11,6 +11,9 @@
 
 ## Given up
 
+Built: no check for the distinct generators of a list that is an argument. The script's three tasks then drew the right numbers. But six tasks
+that take `generators[index % 3]` returned only three distinct numbers, without an error.
+
 One generator of a shared list. In a direct program, two tasks that draw from one generator continue its stream, and that value cannot be
 had in parallel. A task that draws from `generators[index]` has the same input, and changes it in the same way, whether or not another
 task picks the same `index`. So no check within a task can accept the one program and refuse the other. Comparing the draws of all tasks

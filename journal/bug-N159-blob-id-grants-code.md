@@ -29,3 +29,8 @@ The script above, and `test_reader_of_a_shared_run_gets_no_blob_id_and_no_state_
 ## Cost
 
 One hash per ID, only for a reader of another user's run. Not measured.
+
+## Review of a changed test
+
+An ordinary user now needs a token for each blob, so `test_missing_blobs.py` submits its faulty run with the operator's client. A model that
+had not written the change found it as strict as before: with the read permit held across retries again, the test fails.

@@ -18,3 +18,6 @@ order.
 Another library that fills a dict in hash order gets the same refusal. No fix exists: two dicts in different order are different arguments, since a task can
 iterate over them, and the fingerprint cannot know that a task does not. Ignoring the order is what 0.4.0 did, and it returned another graph's result (N122).
 The refusal names the key, and a fixed `PYTHONHASHSEED` avoids it.
+
+Built: ignoring the order only for dicts inside a library's objects. A `graphlib.TopologicalSorter` whose nodes were added as `b`, `a` then
+repeated the key of one with `a`, `b`, and got that run's order as its result, without an error.

@@ -18,14 +18,14 @@ Only `caravel init` decides on TLS, and only `caravel worker --host` checked lat
 `caravel shard grow`, `replace` and `init` refuse an address outside loopback for such a cluster. docs/security.md has the steps that turn
 on encryption for an existing cluster, which the test follows.
 
-## Limits
+## Still open
 
 A move is an edit of `cluster.toml`, after which the file equals that of a cluster with `--no-tls`. So the nodes start, with a warning, and
 the move's procedure has the step. A replica could compare the file with the addresses in its log, and refuse to start. That was not built.
 
 ## Test
 
-`tests/regressions/operator/moved_loopback_cluster_is_unencrypted.py`.
+`tests/regressions/operator/moved_loopback_cluster_is_unencrypted.py`. Its case `move` is an expected failure.
 
 ## Cost
 

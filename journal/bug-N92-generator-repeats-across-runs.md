@@ -24,10 +24,17 @@ so the check also skips a generator if the submitting code names one of its seed
 
 ## Given up
 
-Two different functions that draw from one generator in two runs still get the same numbers. Without the function in the key, the
-check refuses a program that is right: one run only holds the generator, as `model.predict` does, and the next draws from it
+Two different functions that draw from one generator in two runs still get the same numbers. Built: the key without the function. It
+refused those draws, and also a program that is right: one run only holds the generator, as `model.predict` does, and the next draws from it
 (`test_later_run_may_draw_what_a_direct_call_would`). Only the earlier task knows whether it draws, and it may not have run when
 the second `submit` must decide. Advancing the client's generator instead would change the client's own later draws.
+
+`submit_graph` and Dask collections are not checked. Built: the same check for both. It refused replicates from `submit_graph` and from
+`dask.delayed`. But those paths create new nodes at each submission, so they cannot tell a repeat from a replicate. A second sum of one array
+from `dask.array.random.default_rng(1).choice(...)`, which must give the same numbers, raised `SharedGeneratorError`. So did the same dict when
+it was submitted again after its run had failed.
+
+A generator from `get_output` that two runs draw from is no form of this bug. Each reader loads the stored state, as each `result()` does.
 
 ## Test
 

@@ -30,3 +30,8 @@ A token does not expire. A run's visibility never changes, and a revoked user ca
 
 `FindBlobs` tells an uploader whether given code or a given literal is stored. Removing that would upload large
 literals again for each run. It now refuses output IDs from users.
+
+A modified client can choose a run ID with another run's output namespace. That was tried: it could read neither that run's result nor its
+tasks, and the deletion of its own run, which had an equal output, left the other's readable. By the code, it gets a token only for a digest
+that one of its own tasks commits. To name another's blob, a task would have to know and forge that digest, and tasks are not isolated from
+each other anyway.

@@ -1,7 +1,10 @@
+# case: commands
+# case: move known-issue: N544
 # marks: slow
 """A cluster that was created on loopback, and so without TLS, gets replicas at other addresses.
 
 Each command must refuse until the operator has turned on encryption as docs/security.md describes.
+In the case `move`, the operator edits the addresses of a stopped cluster instead.
 The host `127.1` stands for another machine: it is this one, but Caravel takes it as a name.
 """
 
@@ -23,11 +26,27 @@ def enable_encryption(cluster, addresses):
     write_config(cluster.cluster_file, config)
 
 
+def check_move(cluster, addresses):
+    cluster.stop_nodes()
+    shards = [[address.replace("127.0.0.1", "127.1") for address in addresses]]
+    config = read_config(cluster.cluster_file) | {"shards": shards, "address_version": 1}
+    write_config(cluster.cluster_file, config)
+    cluster.start_replicas()
+    try:
+        cluster.wait_until_healthy()
+    except (AssertionError, RuntimeError, TimeoutError):
+        assert "Error" in (output := cluster.read_output("store-0-0")) and "TLS" in output
+        return report_outcome("a refusal", output, True)
+    return report_outcome("a refusal", "the replicas serve without TLS", False)
+
+
 def main():
     with Cluster() as cluster:
         cluster.initialize_cluster([addresses := cluster.allocate_addresses(3)])
         cluster.start_replicas()
         cluster.wait_until_healthy()
+        if "move" in sys.argv:
+            return check_move(cluster, addresses)
         cluster.stop_process("store-0-2")
         new_addresses = [x.replace("127.0.0.1", "127.1") for x in cluster.allocate_addresses(3)]
         commands = [
