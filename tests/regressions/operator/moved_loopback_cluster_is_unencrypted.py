@@ -35,7 +35,8 @@ def check_move(cluster, addresses):
     try:
         cluster.wait_until_healthy()
     except (AssertionError, RuntimeError, TimeoutError):
-        assert "Error" in (output := cluster.read_output("store-0-0")) and "TLS" in output
+        output = cluster.read_output("store-0-0")
+        assert "Error" in output and "TLS" in output
         return report_outcome("a refusal", output, True)
     return report_outcome("a refusal", "the replicas serve without TLS", False)
 
