@@ -404,10 +404,19 @@ def test_uploaded_intermediate_output_is_stored_until_its_run_completes(is_compl
     assert run.context.dropped_blob_ids == run.context.new_blob_ids[1:2] * is_completed
 
 
+@pytest.mark.parametrize("is_unverified", [False, True])
+def test_checkpoint_that_a_task_needs_is_not_released_early(is_unverified):
+    run, receipts = RunDriver([[], [0], [1]]), [BlobReceipt(0, 0, 0)]
+    run.commit_task("w1", 0, receipts=receipts, is_unverified=is_unverified, needs_checkpoint=True)
+    run.commit_task("w1", 1)
+    run.restore_snapshot()
+    assert run.get_active_run().list_consumed_temporary_indices() == []
+
+
 def test_released_intermediate_output_is_recomputed_and_stored_again():
     run, receipts = RunDriver([[], [0], [1]]), [BlobReceipt(0, 0, 0)]
     active_run = run.get_active_run()
-    run.commit_task("w1", 0, receipts=receipts)
+    run.commit_task("w1", 0, receipts=receipts, is_unverified=True)
     assert active_run.list_consumed_temporary_indices() == []
     run.commit_task("w1", 1)
     assert active_run.list_consumed_temporary_indices() == [0]
@@ -417,7 +426,7 @@ def test_released_intermediate_output_is_recomputed_and_stored_again():
     run.claim_task("w2", 2)
     run.report_output("w2", 1)
     assert run.claim_task("w2", 0).expected_digest == b"first"
-    run.commit_task("w2", 0, receipts=receipts)
+    run.commit_task("w2", 0, receipts=receipts, is_unverified=True)
     assert run.record.outputs[0].is_stored
     assert active_run.list_consumed_temporary_indices() == []  # The restore of task 1 reads it.
     run.commit_task("w2", 1)

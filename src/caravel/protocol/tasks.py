@@ -137,6 +137,7 @@ class TaskOutput(Record):
     # It holds a function with the values of its globals, so only the owner and admins may read it.
     has_globals: bool = False
     is_unverified: bool = False  # It has a type whose bytes may depend on its process.
+    needs_checkpoint: bool = False  # See `TaskSucceeded`.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

@@ -159,7 +159,7 @@ class RunRecord(Record):
     # Reused outputs that a task will need. Each already counts as a reader of its inputs.
     expected_restore_indices: dict[int, None] = {}
     # Stored outputs that are neither checkpoints nor the run's. Its completion releases them.
-    temporary_indices: dict[int, None] = {}
+    temporary_indices: dict[int, bool] = {}  # True if only its unverified type made it stored.
     temporary_size: int = 0
 
 

@@ -225,14 +225,15 @@ class ActiveRun:
         if not self.context.are_receipts_current(output.receipts or [], [blob_id]):
             return False
         self.context.new_blob_ids.append(blob_id)
-        self.mark_if_temporary(task_index, output.size)
+        is_optional = output.is_unverified and not output.needs_checkpoint
+        self.mark_if_temporary(task_index, output.size, is_optional)
         return True
 
-    def mark_if_temporary(self, task_index: int, size: int) -> None:
+    def mark_if_temporary(self, task_index: int, size: int, is_optional: bool = False) -> None:
         """The run's completion releases a stored output that need not be durable."""
         is_checkpoint = self.get_template(task_index).is_checkpoint
         if not (is_checkpoint or task_index in self.graph.durable_indices):
-            self.record.temporary_indices[task_index] = None
+            self.record.temporary_indices[task_index] = is_optional
             self.record.temporary_size += size
 
     def count_run_output(self, task_index: int) -> None:
@@ -358,8 +359,9 @@ class ActiveRun:
         record = self.record
         return [
             index
-            for index in record.temporary_indices
-            if not record.pending_reader_counts[index]
+            for index, is_optional in record.temporary_indices.items()
+            if is_optional
+            and not record.pending_reader_counts[index]
             and index not in record.assignments
             and (output := record.outputs[index])
             and output.source_run_id is None

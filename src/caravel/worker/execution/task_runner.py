@@ -354,6 +354,7 @@ class TaskRunner:
         )
         output.drawn_mask, output.has_globals = result.drawn_mask, result.has_globals
         output.is_unverified = not result.is_stable
+        output.needs_checkpoint = result.needs_checkpoint
         if required_text := spec.template.package_versions:
             output.package_versions = self._packages.describe_unpinned_versions(required_text)
         if fetch_durations := self._fetch_durations.get(spec.run_id):
