@@ -23,8 +23,25 @@ instances took 5 to 25% more CPU time after that. Those objects have new output 
 **Limits.** Native code, a child process and a remote file system raise no audit event. A library's class with its own pickling
 methods is trusted to handle copies.
 
-## Still open
+## Objects without weak references
 
-A finalizer that also writes, and an object whose `__slots__` lack `__weakref__`, can delete the original's files. Guarding them lost rows
-([N403](bug-N403-copy-finalizer-cannot-rewrite-file.md)) and blocked unrelated objects ([N410](bug-N410-new-object-inherits-deletion-guard.md)).
-`test_copy_that_writes_or_has_slots_deletes_nothing` is the expected failure.
+The guard cannot learn that such an object was freed, and its `id` alone blocked unrelated objects
+([N410](bug-N410-new-object-inherits-deletion-guard.md)). So the pickle passes the strings and paths of the object's state to
+`create_copy`, and the guard records those objects with the `id`. A deletion is refused if the finalizer's object still holds one of
+them, by identity, and the deleted path starts with it. A strong reference would have delayed the finalizer.
+
+A record and its strings stay until another copy has that address. A path that the finalizer computes from other values is not guarded.
+The time was not measured; only classes with `__del__` and without `__weakref__` pay it.
+
+## Given up
+
+A finalizer that also writes can delete the original's files. `test_copy_that_writes_deletes_nothing` is the expected failure.
+
+Refusing all of its deletions lost rows ([N403](bug-N403-copy-finalizer-cannot-rewrite-file.md)). A second attempt refused a deletion
+only if no write followed it in the bytecode. That passed the expected failure and N403, but broke
+`test_finalizer_that_moves_rows_archives_them_once`: the copy appended a spool file to an archive and could not delete it, so the
+original's finalizer appended the rows again.
+
+No rule in the executor is right for that class. If the client drops its object after `submit`, the original's finalizer runs before
+the task has written, and the copy's must archive and delete the spool. If the client keeps the object and reads the spool after the
+run, the copy's must not. Both programs submit the same bytes, and differ only in what the client does later.

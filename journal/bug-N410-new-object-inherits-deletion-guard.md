@@ -14,7 +14,7 @@ The guard cannot learn of the release of an object without weak references, so i
 
 ## Fix
 
-Such objects are not guarded, as in 0.4.0.
+Such an object is identified by its `id` and by the path objects that it holds. See [N208](bug-N208-copy-finalizer-deletes-files.md).
 
 ## Test
 
@@ -22,4 +22,4 @@ Such objects are not guarded, as in 0.4.0.
 
 ## Cost
 
-The copy of such an object can delete the original's files again.
+The copy of such an object can delete a path that starts with none of those.

@@ -1,5 +1,6 @@
 """The finalizer of one copy of an object leaves the files of its other copies."""
 
+import dataclasses
 import gc
 import os
 import pathlib
@@ -39,6 +40,35 @@ class WorkspaceWithState(Workspace):
         return {"name": self.name}
 
 
+class SlottedWorkspace:
+    __slots__ = ("name",)
+    __init__, __del__ = Workspace.__init__, Workspace.__del__
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class FrozenWorkspace:
+    paths: list[pathlib.Path]
+    name = property(lambda self: self.paths[0])
+    __del__ = Workspace.__del__
+
+
+class TupleWorkspace(tuple):
+    __slots__ = ()
+    name = property(lambda self: self[0])
+    __del__ = Workspace.__del__
+
+
+def create_frozen_workspace(parent_directory):
+    return FrozenWorkspace([pathlib.Path(tempfile.mkdtemp(dir=parent_directory))])
+
+
+def create_tuple_workspace(parent_directory):
+    return TupleWorkspace([tempfile.mkdtemp(dir=parent_directory) + "/"])
+
+
+SLOTTED_FACTORIES = [SlottedWorkspace, create_frozen_workspace, create_tuple_workspace]
+
+
 class BufferedLog:
     """A copy creates a temporary directory of its own, and writes its rows out at its end."""
 
@@ -62,7 +92,9 @@ def check_workspace(workspace, _previous=None):
     return os.path.isdir(workspace.name)
 
 
-@pytest.mark.parametrize("cls", [Workspace, CyclicWorkspace, WorkspaceWithState])
+@pytest.mark.parametrize(
+    "cls", [Workspace, CyclicWorkspace, WorkspaceWithState, *SLOTTED_FACTORIES]
+)
 def test_copy_of_an_argument_or_closure_deletes_nothing(run_graph, tmp_path, cls):
     workspace = cls(tmp_path)
     node = caravel.task(lambda: os.path.isdir(workspace.name)).bind()
@@ -74,13 +106,11 @@ def test_copy_of_an_argument_or_closure_deletes_nothing(run_graph, tmp_path, cls
     assert not os.path.exists(path)
 
 
-@pytest.mark.parametrize("is_temporary_directory", [False, True])
-def test_returned_object_keeps_its_files(run_graph, tmp_path, is_temporary_directory):
+@pytest.mark.parametrize("factory", [Workspace, None, *SLOTTED_FACTORIES])
+def test_returned_object_keeps_its_files(run_graph, tmp_path, factory):
     @caravel.task(retries=0)
     def create_workspace():
-        if is_temporary_directory:
-            return tempfile.TemporaryDirectory(dir=tmp_path)
-        return Workspace(tmp_path)
+        return factory(tmp_path) if factory else tempfile.TemporaryDirectory(dir=tmp_path)
 
     node = create_workspace.bind()
     assert run_graph(check_workspace.bind(node, check_workspace.bind(node)))
@@ -96,19 +126,56 @@ def test_finalizers_still_write_and_remove_their_own_files(run_graph, tmp_path):
     assert [(path.name, path.read_text()) for path in tmp_path.iterdir()] == [("rows", "row")]
 
 
-class SlottedWorkspace:
-    __slots__ = ("name",)
-    __init__, __del__ = Workspace.__init__, Workspace.__del__
-
-
 class LoggingWorkspace(Workspace):
     def __del__(self):
         pathlib.Path(f"{self.name}.log").write_text("removed")
         shutil.rmtree(self.name, ignore_errors=True)
 
 
-@pytest.mark.xfail(strict=True, reason="N208: these finalizers are not guarded")
-@pytest.mark.parametrize("cls", [SlottedWorkspace, LoggingWorkspace])
-def test_copy_that_writes_or_has_slots_deletes_nothing(tmp_path, cls):
-    workspace = cls(tmp_path)
+@pytest.mark.xfail(strict=True, reason="N208: a finalizer that also writes is not guarded")
+def test_copy_that_writes_deletes_nothing(tmp_path):
+    workspace = LoggingWorkspace(tmp_path)
     assert caravel.run_sequential(check_workspace.bind(workspace, check_workspace.bind(workspace)))
+
+
+class Spool:
+    def __init__(self, path):
+        self.path = path
+
+    def __del__(self):
+        if self.path.exists():
+            with open(f"{self.path}.archive", "a") as file:
+                file.write(self.path.read_text())
+            self.path.unlink()
+
+
+def test_finalizer_that_moves_rows_archives_them_once(run_graph, tmp_path):
+    spool = Spool(tmp_path / "rows")
+    run_graph(caravel.task(lambda item: item.path.write_text("row")).bind(spool))
+    spool.__del__()
+    assert (tmp_path / "rows.archive").read_text() == "row"
+
+
+class SlottedLock:
+    __slots__ = ("path",)
+
+    def __init__(self, directory):
+        self.path = os.path.join(directory, "lock")
+
+    def __del__(self):
+        pathlib.Path(self.path).unlink(missing_ok=True)
+
+
+def test_new_object_with_the_address_and_path_of_a_copy_deletes_its_file(tmp_path):
+    copy_ids = set(map(id, caravel.run_sequential(create_locks.bind(tmp_path))))
+    gc.collect()
+    locks = [SlottedLock(tmp_path) for _ in range(10_000)]
+    lock = next(item for item in locks if id(item) in copy_ids)
+    (tmp_path / "lock").touch()
+    lock.__del__()
+    assert not (tmp_path / "lock").exists()
+
+
+@caravel.task
+def create_locks(directory):
+    return [SlottedLock(directory) for _ in range(1000)]

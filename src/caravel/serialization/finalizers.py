@@ -5,7 +5,6 @@ only its deletions, unless it also writes. Stored pickles call `create_copy` by 
 """
 
 import collections
-import contextlib
 import copyreg
 import errno
 import functools
@@ -14,11 +13,12 @@ import inspect
 import itertools
 import math
 import os
+import pathlib
 import re
 import sys
 import types
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, TypeVar
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
@@ -30,6 +30,8 @@ from caravel.serialization.task_state.live_state import active
 _T = TypeVar("_T")
 
 _MAX_TEMPORARY_PATH_COUNT = 10_000
+_MAX_SEARCHED_VALUE_COUNT = 1000  # For each object without weak references.
+_MAX_PATH_LENGTH = 4096
 _DELETION_EVENTS = frozenset({"os.remove", "os.rmdir"})
 _DELETION_NAME = re.compile(r"rmtree|rmdir|remove|removedirs|unlink|_cleanup|_rmtree")
 _WRITE_NAME = re.compile(r"open|write\w*|dump|save\w*|to_\w+|rename|move|copy\w*")
@@ -41,17 +43,30 @@ class _DeletionGuard:
         self.sequence_numbers = itertools.count()
         # By `id`. An object may delete the temporary files that were created after its number.
         self._objects: dict[int, tuple[float, object]] = {}
+        # Those without weak references, each with its paths. An entry outlasts its object.
+        self._slotted_objects: dict[int, tuple[float, Iterable[Any]]] = {}
         self._temporary_paths = collections.OrderedDict[str, int]()
         # A collection clears weak references before it calls finalizers.
         self._collected_ids: list[int] | None = None
         gc.callbacks.append(self._handle_collection)
         sys.addaudithook(self._audit_event)
 
-    def add_object(self, value: object, sequence_number: float) -> None:
-        """Skip an object without weak references: a later one could inherit its `id`."""
-        with contextlib.suppress(TypeError):
+    def add_object(self, value: object, sequence_number: float, paths: Iterable[Any]) -> None:
+        """Only an object without weak references needs the `paths` of its state."""
+        if type(value).__weakrefoffset__:
             reference = weakref.ref(value, functools.partial(self._remove_object, id(value)))
             self._objects[id(value)] = sequence_number, reference
+        else:
+            self._slotted_objects[id(value)] = sequence_number, paths
+
+    def _find_slotted_entry(self, owner: object, path: str) -> tuple[float, object] | None:
+        """A later object can inherit the `id`, but holds other path objects than the recorded."""
+        if entry := self._slotted_objects.get(id(owner)):
+            held_ids = set(map(id, _list_paths(gc.get_referents(owner))))
+            for item in entry[1]:
+                if id(item) in held_ids and _resolve_parent(path).startswith(_resolve_parent(item)):
+                    return entry
+        return None
 
     def _remove_object(self, object_id: int, _reference: object) -> None:
         if self._collected_ids is None:
@@ -82,9 +97,9 @@ class _DeletionGuard:
         for frame in iterate_frames(sys._getframe(1)):
             if (code := frame.f_code).co_name == "__del__" and code.co_argcount:
                 owner = frame.f_locals.get(code.co_varnames[0])
-                entry = self._objects.get(id(owner))
                 directory = f"/proc/self/fd/{directory_descriptor}" * (directory_descriptor >= 0)
                 full_path = os.path.join(directory, os.fsdecode(path))
+                entry = self._objects.get(id(owner)) or self._find_slotted_entry(owner, full_path)
                 if (
                     entry
                     and os.path.lexists(full_path)
@@ -100,8 +115,7 @@ class _DeletionGuard:
                 return
 
     def _is_temporary(self, path: str, sequence_number: float) -> bool:
-        directory, name = os.path.split(path)
-        path = os.path.join(os.path.realpath(directory), name)
+        path = _resolve_parent(path)
         while self._temporary_paths.get(path, -1) <= sequence_number:
             if path == (path := os.path.dirname(path)):
                 return False
@@ -109,6 +123,27 @@ class _DeletionGuard:
 
 
 _get_guard = functools.cache(_DeletionGuard)  # An audit hook cannot be removed, and has a cost.
+
+
+def _resolve_parent(path: Any) -> str:
+    directory, name = os.path.split(path)
+    return os.path.normpath(os.path.join(os.path.realpath(directory), name))
+
+
+def _list_paths(values: Iterable[Any]) -> list[Any]:
+    """Return the strings and paths among `values`, and in their plain containers."""
+    items = list(values)
+    for item in items:
+        if type(item) in (tuple, list, dict):
+            children = item.values() if type(item) is dict else item
+            items += itertools.islice(children, max(_MAX_SEARCHED_VALUE_COUNT - len(items), 0))
+    return [
+        item
+        for item in items
+        if type(item) is pathlib.PosixPath
+        # Equal strings of one character are one object.
+        or (type(item) is str and 1 < len(item) < _MAX_PATH_LENGTH and "\0" not in item)
+    ]
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
@@ -129,12 +164,17 @@ def guard_finalizers(value: Any, reduction: Any, protocol: int) -> Any:
     if running_task.run_id is not None or active.state is not None:
         _detach_finalizers(value)
         if has_finalizer:
-            _get_guard().add_object(value, math.inf)
+            paths = () if cls.__weakrefoffset__ else _list_paths(gc.get_referents(value))
+            _get_guard().add_object(value, math.inf, paths)
     if not has_finalizer or cls in copyreg.dispatch_table:
         return reduction
     if reduction is NotImplemented:
         reduction = cls.__reduce_ex__(value, protocol)
-    return reduction if type(reduction) is str else (create_copy, reduction[:2], *reduction[2:])
+    if type(reduction) is str:
+        return reduction
+    # The pickle's memo gives the copy's state these very objects.
+    paths = () if cls.__weakrefoffset__ else _list_paths(reduction[1:3])
+    return create_copy, (*reduction[:2], *paths), *reduction[2:]
 
 
 def _detach_finalizers(value: object) -> None:
@@ -176,13 +216,13 @@ def _calls_name(function: Any, cls: type, pattern: re.Pattern[str]) -> bool:
     return False
 
 
-def guard_copy(value: _T) -> _T:
+def guard_copy(value: _T, paths: Iterable[Any] = ()) -> _T:
     """`value` is the new and still empty copy of an object."""
     cls: Any = type(value)
     if _has_finalizer(cls):
-        _get_guard().add_object(value, next(_get_guard().sequence_numbers))
+        _get_guard().add_object(value, next(_get_guard().sequence_numbers), paths)
     return value
 
 
-def create_copy(constructor: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
-    return guard_copy(constructor(*arguments))
+def create_copy(constructor: Callable[..., Any], arguments: tuple[Any, ...], *paths: Any) -> Any:
+    return guard_copy(constructor(*arguments), paths)
