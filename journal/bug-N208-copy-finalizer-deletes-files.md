@@ -35,7 +35,7 @@ The time was not measured; only classes with `__del__` and without `__weakref__`
 
 ## Given up
 
-A finalizer that also writes can delete the original's files. `test_copy_that_writes_deletes_nothing` is the expected failure.
+A finalizer that may also write ([N520](bug-N520-writing-finalizer-is-detached.md)) can delete the original's files. `test_copy_that_writes_deletes_nothing` is the expected failure.
 
 Refusing all of its deletions lost rows ([N403](bug-N403-copy-finalizer-cannot-rewrite-file.md)). A second attempt refused a deletion
 only if no write followed it in the bytecode. That passed the expected failure and N403, but broke

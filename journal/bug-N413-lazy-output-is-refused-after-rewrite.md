@@ -21,6 +21,7 @@ that the new one has equal data. Loading or hashing each lazy output would read 
 ## Test
 
 `tests/regressions/state/lazy_output_is_refused_after_rewrite.py` checks the message, and that the remedy gives the direct call's result.
+Its case `result`, which omits the remedy, is an expected failure.
 
 ## Cost
 

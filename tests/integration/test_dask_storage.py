@@ -281,6 +281,25 @@ def update_csv(source, target):
     return lambda: (dd.read_csv(f"{source}/*.csv") + 1).to_csv(f"{target}/*.csv")
 
 
+def update_csv_by_numpy_paths(source, target):
+    paths = dd.from_pandas(TABLE, 2).to_csv(f"{source}/*.csv", compute_kwargs={"scheduler": "sync"})
+    return lambda: (dd.from_map(pd.read_csv, np.sort(paths)) + 1).to_csv(f"{target}/*.csv")
+
+
+def update_csv_by_home_paths(source, target):
+    paths = dd.from_pandas(TABLE, 2).to_csv(f"{source}/*.csv", compute_kwargs={"scheduler": "sync"})
+    paths = [f"~/{os.path.relpath(path, os.environ['HOME'])}" for path in paths]
+    return lambda: (dd.from_map(pd.read_csv, paths) + 1).to_csv(f"{target}/*.csv")
+
+
+def update_csv_by_directory_file_system(source, target):
+    dd.from_pandas(TABLE, 2).to_csv(f"{source}/*.csv", compute_kwargs={"scheduler": "sync"})
+    options = {"path": source, "fs": LocalFileSystem()}
+    return lambda: (dd.read_csv("dir://*.csv", storage_options=options) + 1).to_csv(
+        f"{target}/*.csv"
+    )
+
+
 def update_parquet(source, target, **options):
     dd.from_pandas(TABLE, 2).to_parquet(source, compute_kwargs={"scheduler": "sync"})
     return lambda: (dd.read_parquet(source, **options) + 1).to_parquet(target)
@@ -294,11 +313,15 @@ def update_parquet(source, target, **options):
         lambda *paths: update_zarr_by_constant(*paths, "{!r}"),
         lambda *paths: update_zarr_by_constant(*paths, "Settings.PATH"),
         update_zarr_by_group,
+        *(update_csv_by_numpy_paths, update_csv_by_home_paths, update_csv_by_directory_file_system),
         *(update_zarr, update_zarr_by_path, update_xarray, update_csv, update_parquet),
         lambda source, target: update_parquet(source, target, filesystem="arrow"),
     ],
 )
-def test_only_reads_of_written_data_are_checkpointed(tmp_path, prepare_update, is_in_place):
+def test_only_reads_of_written_data_are_checkpointed(
+    tmp_path, monkeypatch, prepare_update, is_in_place
+):
+    monkeypatch.setenv("HOME", str(tmp_path))
     source = str(tmp_path / "source")
     graph = compile_write(prepare_update(source, source if is_in_place else f"{source}-2"))
     assert graph.client_steps is None

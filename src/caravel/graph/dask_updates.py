@@ -24,6 +24,7 @@ from caravel.graph.dask_locations import (
     is_zarr_array,
     locate_array,
     locate_local_path,
+    locate_path,
     locate_remote_path,
     locate_store,
 )
@@ -77,7 +78,7 @@ def _list_children(value: Any) -> list[Any]:
         return [value.path]
     is_leaf = issubclass(cls, str | type | os.PathLike | GraphNode) or is_zarr_array(value)
     if is_instance(value, "fsspec.core", "OpenFile"):
-        return [value.path]
+        return [(locate_path(value.fs, value.path) or value).path]
     if is_leaf or get_package_name(cls) in _SKIPPED_PACKAGE_NAMES:
         return []
     return gc.get_referents(value)
@@ -174,14 +175,20 @@ class _WrittenData:
             return True
         if is_instance(value, "zarr", "Group"):
             return self.has_unknown_array or locate_store(value.store) in self.store_roots
-        is_path = type(value) is str or get_package_name(type(value)) in ("pathlib", "upath")
-        return is_path and self._is_written_path(str(value))
+        is_path = issubclass(type(value), str) or get_package_name(type(value)) in (
+            "pathlib",
+            "upath",
+        )
+        # The `str` of an enum's member is its name.
+        to_text = str.__str__ if issubclass(type(value), str) else str
+        return is_path and self._is_written_path(to_text(value))
 
     def _match_path(self, text: str) -> bool:
         if not 0 < len(text) < _MAX_PATH_LENGTH or "\0" in text:
             return False
         locations = [locate_remote_path(text)]
-        if os.path.exists(path := text.removeprefix("file://")):
+        path = text.removeprefix("file://")
+        if os.path.exists(path := os.path.expanduser(path) if path.startswith("~/") else path):
             locations.append(locate_local_path(path))
         for location in locations:
             if location in self.store_roots:

@@ -1,15 +1,15 @@
 """Keeps a finalizer from deleting files that another copy of its object still uses.
 
 Suppressing `__del__` would lose the data that it writes out. So it runs, and an audit hook refuses
-only its deletions, unless it also writes. Stored pickles call `create_copy` by name.
+only its deletions, unless it may also write. Stored pickles call `create_copy` by name.
 """
 
 import collections
 import copyreg
+import dis
 import errno
 import functools
 import gc
-import inspect
 import itertools
 import math
 import os
@@ -18,7 +18,7 @@ import re
 import sys
 import types
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
@@ -34,7 +34,14 @@ _MAX_SEARCHED_VALUE_COUNT = 1000  # For each object without weak references.
 _MAX_PATH_LENGTH = 4096
 _DELETION_EVENTS = frozenset({"os.remove", "os.rmdir"})
 _DELETION_NAME = re.compile(r"rmtree|rmdir|remove|removedirs|unlink|_cleanup|_rmtree")
-_WRITE_NAME = re.compile(r"open|write\w*|dump|save\w*|to_\w+|rename|move|copy\w*")
+# A finalizer that calls anything else may write a file.
+_NON_WRITING_NAME = re.compile(
+    rf"{_DELETION_NAME.pattern}|cleanup|close|l?exists|is_?(dir|file|link)|is_symlink|r?glob"
+    r"|iterdir|listdir|scandir|walk|join|joinpath|Path|fspath|(abs|real)path|(dir|base)name"
+    r"|resolve|with_(name|suffix)|getpid|print|debug|info|warn|warning|error|exception|suppress"
+    r"|getattr|hasattr|isinstance|super|type|str|repr|len|list|sorted|reversed|range|format"
+    r"|(starts|ends)with|get|items|keys|values|pop|clear|discard|\w*(Error|Exception|Warning)"
+)
 _EVENTS = _DELETION_EVENTS | {"tempfile.mkstemp", "tempfile.mkdtemp"}
 
 
@@ -104,7 +111,7 @@ class _DeletionGuard:
                     entry
                     and os.path.lexists(full_path)
                     and not self._is_temporary(full_path, entry[0])
-                    and not _calls_name(type(owner).__del__, type(owner), _WRITE_NAME)  # type: ignore[union-attr]
+                    and not _may_write(_list_calls(type(owner).__del__, type(owner)))  # type: ignore[union-attr]
                 ):
                     raise PermissionError(
                         errno.EPERM,
@@ -126,7 +133,7 @@ _get_guard = functools.cache(_DeletionGuard)  # An audit hook cannot be removed,
 
 
 def _resolve_parent(path: Any) -> str:
-    directory, name = os.path.split(path)
+    directory, name = os.path.split(os.fsdecode(path))
     return os.path.normpath(os.path.join(os.path.realpath(directory), name))
 
 
@@ -191,29 +198,58 @@ def _detach_finalizers(value: object) -> None:
 def _only_deletes(function: Any) -> bool:
     while type(function) is functools.partial:
         function = function.func
-    if _DELETION_NAME.fullmatch(getattr(function, "__name__", "")):
+    name = getattr(function, "__name__", "")
+    if _DELETION_NAME.fullmatch(name) and not _is_user_function(function):
         return True
-    cls = type(getattr(function, "__self__", None))
-    return _calls_name(function, cls, _DELETION_NAME) and not _calls_name(
-        function, cls, _WRITE_NAME
-    )
+    owner = getattr(function, "__self__", None)
+    names = _list_calls(function, owner if isinstance(owner, type) else type(owner))
+    return any(map(_DELETION_NAME.fullmatch, names)) and not _may_write(names)
 
 
-def _calls_name(function: Any, cls: type, pattern: re.Pattern[str]) -> bool:
-    """Search `function`, and the user's functions and methods of `cls` that it names."""
-    functions = [getattr(function, "__func__", function)]
+def _may_write(called_names: list[str]) -> bool:
+    return not all(map(_NON_WRITING_NAME.fullmatch, called_names))
+
+
+def _is_user_function(value: Any) -> bool:
+    if type(value) in (types.MethodType, staticmethod, classmethod):
+        value = value.__func__
+    return type(value) is types.FunctionType and is_user_file(value.__code__.co_filename)
+
+
+def _list_calls(function: Any, cls: type) -> list[str]:
+    """Follow the user's functions and methods of `cls`. Return the names of the other callees."""
+    functions, names = [getattr(function, "__func__", function)], []
     for item in functions:
-        names = item.__code__.co_names if type(item) is types.FunctionType else ()
-        if any(map(pattern.fullmatch, names)):
-            return True
-        for name in names:
-            callee = inspect.getattr_static(cls, name, item.__globals__.get(name))
-            is_own = type(callee) is types.FunctionType and is_user_file(
-                callee.__code__.co_filename
-            )
-            if is_own and callee not in functions:
-                functions.append(callee)
-    return False
+        if type(item) is not types.FunctionType:
+            continue
+        for name, value in _iterate_callees(item.__code__, item.__builtins__ | item.__globals__):  # type: ignore[attr-defined]
+            values = [value] if value is not None else [vars(x).get(name) for x in cls.__mro__]
+            callees = [getattr(x, "__func__", x) for x in values if _is_user_function(x)]
+            functions += [x for x in callees if x not in functions]
+            if not callees:
+                names.append(name)
+    return names
+
+
+def _iterate_callees(code: types.CodeType, scope: dict[str, Any]) -> Iterator[tuple[str, Any]]:
+    """Yield each callable global or attribute of a module, and with None each called method."""
+    value: Any = None
+    for item in dis.get_instructions(code):
+        module, value = value, None
+        if item.opname == "LOAD_GLOBAL":
+            value = scope.get(item.argval)
+        elif item.opname in ("LOAD_ATTR", "LOAD_METHOD") and type(module) is types.ModuleType:
+            if item.argval not in vars(module):  # The module's `__getattr__` provides it.
+                yield item.argval, None
+            value = vars(module).get(item.argval)
+        elif item.opname in ("LOAD_METHOD", "LOAD_SUPER_ATTR") or (
+            item.opname == "LOAD_ATTR" and "NULL" in item.argrepr  # A method, from Python 3.12 on.
+        ):
+            yield item.argval, None
+        elif type(item.argval) is types.CodeType:
+            yield from _iterate_callees(item.argval, scope)
+        if callable(value):
+            yield item.argval, value
 
 
 def guard_copy(value: _T, paths: Iterable[Any] = ()) -> _T:

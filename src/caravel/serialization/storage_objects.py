@@ -113,7 +113,12 @@ def _reduce_file_manager(manager: Any) -> Any:
     if not _is_from_package(manager, "xarray", "rioxarray"):
         return NotImplemented
     constructor, arguments, state, *_ = manager.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-    return constructor, arguments, (*_find_manager_source(manager), *state[2:])
+    opener, opener_arguments = _find_manager_source(manager)
+    is_replaced = opener is not manager._opener and opener.identity is None
+    if is_replaced and hasattr(_get_open_dataset(manager), "block_windows"):
+        # rioxarray reads a loaded raster's profile. `_reduce_lazy_array` refuses unread pixels.
+        opener = opener.opener
+    return constructor, arguments, (opener, opener_arguments, *state[2:])
 
 
 def reduce_file_manager_without_id(manager: Any) -> Any:

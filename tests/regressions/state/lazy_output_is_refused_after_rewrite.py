@@ -1,8 +1,13 @@
+# case: message
+# case: result known-issue: N413
 """One task opens a dataset, a second adds an attribute to its file, and a third reads the dataset.
 
 The file that the first task opened is gone. So the error must name the cause and the remedy, and
 the remedy must give the direct call's result. The control writes to another path.
+`result` requires the direct call's result without the remedy, as 0.4.0 gives it.
 """
+
+import sys
 
 import numpy as np
 import xarray as xr
@@ -48,4 +53,4 @@ with start_cluster() as client:
         xr.Dataset({"rain": ("x", np.arange(5.0))}).to_netcdf(path)
     total = call_directly(call_functions, "direct.nc")
     got = run_tasks(client, open_rain, "lazy.nc"), run_tasks(client, load_rain, "loaded.nc")
-exit_with_comparison((total if IS_CONTROL else "refused", total), got)
+exit_with_comparison((total if IS_CONTROL or "result" in sys.argv else "refused", total), got)
