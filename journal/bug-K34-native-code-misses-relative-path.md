@@ -8,8 +8,9 @@
 
 **Tests.** `test_native_code_finds_a_relative_path_or_is_refused`, an expected failure.
 
-## Given up
+## Still open
 
+No attempt was built, and the following is an argument, not a proof.
 The worker does not have the file, so only a refusal is possible. No working directory can give one: a directory without search
 permission, or a deleted one, changes only `errno`, and the caller still takes the failure as absence. Tracing the system calls would
 see the path, but not whose it is. Native libraries probe relative paths for optional files, and the same call is right in those programs.

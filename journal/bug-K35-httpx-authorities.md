@@ -8,8 +8,9 @@
 - **Tests:** `httpx_client_loses_its_authorities.py`, and case `K35` of `partly_fixed_context_differs.py`. No such Python build was tested.
 - **Cost:** The authorities are sent with each function. Not measured.
 
-## Given up
+## Still open
 
+No attempt was built, and the following is an argument, not a proof.
 A directory of authorities in addition to a file is not sent. OpenSSL reads it only during a handshake, and neither `ssl` nor OpenSSL has a
 call that lists a store's directories. The context is also created before Caravel can see it. Refusing each context that may have a
 directory would refuse `ssl.create_default_context()`. The task trusts less than the client, and fails with a verification error.

@@ -31,7 +31,10 @@ expression object as one built outside, and Dask warns that it ignores them. The
 the array's annotations. Both are built before Caravel is called, and possibly before it is imported. The `annotations` case is the
 expected failure.
 
+## Still open
+
 **Other stores.** Zarr's `Store` has no conditional write, and a subclass or a wrapper may write in its own way, so the swap cannot
 bypass it. Two clients or submitted runs can lose a write to one chunk there, as two processes with Dask's synchronous scheduler can.
-A conditional PUT through each library's own API was not tried. `test_writers_of_other_stores_may_write_parts_of_one_chunk` is the
+A conditional PUT was not built, for lack of time. obstore has `put(mode=...)`, and s3fs passes `IfMatch` on. It would need a plain PUT
+for servers that reject the condition, and an empty chunk in place of a deletion. `test_writers_of_other_stores_may_write_parts_of_one_chunk` is the
 expected failure.

@@ -21,9 +21,9 @@ any store, and an audit hook Python's `open`. If it has read written data, its w
 **Cost.** The data that is updated in place passes through the store once. A graph with a writer is converted twice. Each chunk from
 the user's code is one more task, and must be picklable: `map_blocks` and `to_zarr` of 256 MB took 1.0 to 1.5 s, against 1.0 s.
 
-## Given up
+## Still open
 
 A computed path that is read by native code or a child process, or that names a remote file outside Zarr, is not noticed. Such a read
-passes through no Python call that a task can observe, and inotify reports neither the reader nor other machines. The only other rule
-is to checkpoint all that the user's code gives to an existing target. Then each ordinary repeat of a pipeline needs room for its whole
+passes through no Python call that a task can observe, and no attempt was built. inotify on the worker could notice reads of local files: it does not name the reader, but a false
+positive costs only a checkpoint. Another rule is to checkpoint all that the user's code gives to an existing target. Then each ordinary repeat of a pipeline needs room for its whole
 output in the store, and fails without it. `test_read_in_native_code_is_checkpointed` is the expected failure.

@@ -19,6 +19,9 @@ The user's function and the write of its chunk are two tasks, so that the chunk 
 No fix was built. Fusing them again above the limit would silently bring back N103 for the longest runs, which are the likeliest to lose
 a worker. A fix needs a checkpoint inside a task, or a higher limit in the store. The changelog has the upgrade step.
 
+One design is untried. The function and its write stay one task, which returns the write as a graph if it has read the target. A
+returned graph is durable, so it is such a checkpoint. That would also address N401 and N408.
+
 ## Test
 
 `tests/regressions/state/separated_write_exceeds_task_limit.py`, an expected failure.

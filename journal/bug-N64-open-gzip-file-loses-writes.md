@@ -24,8 +24,9 @@ stream explains, the heap is traversed for them. That takes a fraction of a seco
 At first a closed IPC writer was closed again, which appended a second footer.
 The Zstandard, PyTables, ORC and `simplecache` rows have no test.
 
-## Given up
+## Still open
 
+No attempt was built, and the following is an argument, not a proof.
 A writer of an unlisted class that keeps its own buffer is not flushed. It has no known method for that, so only its finalizer writes
 the buffer, and that would mean an exit of the interpreter after each task that leaves a descriptor open. The next task then opens
 the file again, and truncates it: a kept stream such as that of `test_tasks_append_through_a_kept_arrow_stream` would lose all rows
