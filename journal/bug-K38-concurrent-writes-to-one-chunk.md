@@ -24,6 +24,16 @@ Reading the chunk back after the write misses a writer that has read earlier and
 **Cost.** With `compute`, those chunks pass through the store and the client. A partial chunk is read twice, and the chunks of one
 such write are written in sequence: 100 chunks took 0.6 s, and 0.9 s before, on a busy machine.
 
+## Buckets
+
+In an `ObjectStore` of a bucket, or an `FsspecStore` of s3fs, the swap is a conditional PUT (`graph/dask_bucket_writes.py`). A deletion
+has no condition, so a stored chunk that now has only fill values is written instead. A server that answers a condition with status 400
+or 501, or rejects one version five times, gets plain PUTs from that process, as before.
+
+`tests/integration/test_dask_bucket_writes.py` uses SeaweedFS, and simulates those rejections. Its s3fs cases need that package. AWS, GCS
+and Azure were not tested. Each conflict repeats the write; the time was not measured. With s3fs, a failure while the chunk's body is
+read is not retried within the task.
+
 ## Given up
 
 **Annotations.** No scheduler can get them. With Dask 2027.1, a dataframe that is built inside `dask.annotate` has the very same
@@ -35,6 +45,5 @@ expected failure.
 
 **Other stores.** Zarr's `Store` has no conditional write, and a subclass or a wrapper may write in its own way, so the swap cannot
 bypass it. Two clients or submitted runs can lose a write to one chunk there, as two processes with Dask's synchronous scheduler can.
-A conditional PUT was not built, for lack of time. obstore has `put(mode=...)`, and s3fs passes `IfMatch` on. It would need a plain PUT
-for servers that reject the condition, and an empty chunk in place of a deletion. `test_writers_of_other_stores_may_write_parts_of_one_chunk` is the
-expected failure.
+That also holds for a server without conditional PUTs. No swap was built for other file systems of fsspec, such as gcsfs and adlfs, or
+for obstore's `LocalStore`. `test_writers_of_other_stores_may_write_parts_of_one_chunk` is the expected failure.

@@ -395,7 +395,7 @@ def test_unsynchronized_writers_may_write_parts_of_one_chunk(tmp_path, shard_sha
     assert not list(tmp_path.rglob(".caravel-*"))
 
 
-@pytest.mark.xfail(strict=True, reason="K38: only a LocalStore has a compare-and-swap")
+@pytest.mark.xfail(strict=True, reason="K38: a subclass of a store has no compare-and-swap")
 def test_writers_of_other_stores_may_write_parts_of_one_chunk(tmp_path):
     class OverlappingStore(zarr.storage.LocalStore):
         async def set(self, key, value):

@@ -5,6 +5,7 @@ writer holds a lock while it is paused. This module does not import Dask.
 """
 
 import contextlib
+import dataclasses
 import importlib
 import os
 from collections.abc import Callable, Iterator, MutableMapping
@@ -12,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from caravel import staged_writes
-from caravel.graph.dask_locations import is_zarr_array
+from caravel.graph.dask_locations import is_instance, is_zarr_array, locate_store
 from caravel.graph.dask_zarr import is_partial_write
 
 _MAX_ATTEMPT_COUNT = 10_000
@@ -22,13 +23,25 @@ def store_zarr_chunk(
     store: Callable[..., Any], chunk: Any, target: Any, /, *args: Any, **kwargs: Any
 ) -> Any:
     """Call Dask's `store` function. The first of `args` is the index."""
-    if not _has_local_store(target) or _covers_whole_chunks(target, args[0], kwargs.get("region")):
+    is_supported = _has_local_store(target) or _has_bucket_store(target)
+    if not is_supported or _covers_whole_chunks(target, args[0], kwargs.get("region")):
         return store(chunk, target, *args, **kwargs)
     zarr, array = importlib.import_module("zarr"), target._async_array
     config = array.config if hasattr(array, "config") else array._config
+    files: Any = None
+    if has_bucket := _has_bucket_store(target):
+        from caravel.graph.dask_bucket_writes import ConditionalStore  # It imports Zarr.
+
+        files = ConditionalStore(target.store)
     for _ in range(_MAX_ATTEMPT_COUNT):
-        files = _ChunkFiles(Path(target.store.root))
-        store_path = zarr.storage.StorePath(zarr.storage.MemoryStore(files), target.path)
+        if has_bucket:
+            files.start_attempt()
+            store_path = type(target.store_path)(files, target.path)
+            if files.needs_empty_chunks:
+                config = dataclasses.replace(config, write_empty_chunks=True)
+        else:
+            files = _ChunkFiles(Path(target.store.root))
+            store_path = zarr.storage.StorePath(zarr.storage.MemoryStore(files), target.path)
         store(chunk, zarr.Array(type(array)(target.metadata, store_path, config)), *args, **kwargs)
         if not files.has_conflict:
             return store(None, target, *args, **kwargs)  # It only builds the result.
@@ -51,6 +64,18 @@ def _has_local_store(target: Any) -> bool:
     zarr = importlib.import_module("zarr")
     is_local = type(target.store) is getattr(zarr.storage, "LocalStore", None)
     return is_local and type(target) is zarr.Array and not target.read_only
+
+
+def _has_bucket_store(target: Any) -> bool:
+    """Whether the store is Zarr's own, over s3fs or a bucket of obstore."""
+    if not is_zarr_array(target) or type(target) is not importlib.import_module("zarr").Array:
+        return False
+    store, storage = target.store, importlib.import_module("zarr.storage")
+    if type(store) is getattr(storage, "FsspecStore", None):
+        is_s3fs = is_instance(store.fs, "s3fs", "S3FileSystem")
+        return is_s3fs and type(store.fs).__module__ == "s3fs.core" and not target.read_only
+    location = type(store) is getattr(storage, "ObjectStore", None) and locate_store(store)
+    return bool(location and not location.is_local and not target.read_only)
 
 
 class _ChunkFiles(MutableMapping[str, Any]):
