@@ -6,6 +6,8 @@
 
 **Cause.** `_match_path` calls `os.path.exists` for up to 2,000 strings of each partition.
 
-**Still open.** No fix was built, for lack of time. Any of those strings can be a link to a written file.
+**Fix.** A relative path is tested only if its first component is in one listing of the working directory, or is not ASCII.
 
-**Tests.** `tests/regressions/state/bag_write_tests_each_string_as_path.py`, an expected failure.
+**Tests.** `tests/regressions/state/bag_write_tests_each_string_as_path.py`.
+
+**Cost.** That listing, once per compilation of a write. The strings are still visited; the time was not measured.

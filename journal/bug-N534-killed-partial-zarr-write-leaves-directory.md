@@ -6,6 +6,8 @@
 
 **Cause.** `_swap_file` does not remove the directories of the task's other executions.
 
-**Still open.** No fix was built, for lack of time. `write_atomically` does that.
+**Fix.** It removes them after the store has confirmed this execution, as `write_atomically` does.
 
-**Tests.** `tests/regressions/state/killed_partial_zarr_write_leaves_directory.py`, an expected failure.
+**Tests.** `tests/regressions/state/killed_partial_zarr_write_leaves_directory.py`.
+
+**Cost.** One more listing of a directory for each partial chunk. Not measured.

@@ -6,6 +6,8 @@
 
 **Cause.** `_Node.require_metadata` accepts only the node's own metadata file.
 
-**Still open.** No fix was built, for lack of time. It should also accept the consolidated metadata of a group above.
+**Fix.** It also accepts the `.zmetadata` of the node or of a group above it.
 
-**Tests.** `tests/regressions/state/consolidated_only_zarr_store_is_refused.py`, an expected failure.
+**Tests.** `tests/regressions/state/consolidated_only_zarr_store_is_refused.py`.
+
+**Cost.** An array that is removed from such a group reads as fill values, as in a direct call.

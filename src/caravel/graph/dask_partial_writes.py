@@ -15,6 +15,7 @@ from typing import Any
 from caravel import staged_writes
 from caravel.graph.dask_locations import is_instance, is_zarr_array, locate_store
 from caravel.graph.dask_zarr import is_partial_write
+from caravel.task_hooks import task_hooks
 
 _MAX_ATTEMPT_COUNT = 10_000
 
@@ -109,6 +110,9 @@ class _ChunkFiles(MutableMapping[str, Any]):
     def _swap_file(self, key: str, data: bytes | None) -> None:
         (path := self._root / key).parent.mkdir(parents=True, exist_ok=True)
         with staged_writes.create_write_directory(path) as directory:
+            for replaced_directory in staged_writes.list_other_executions(directory):
+                task_hooks.confirm_run()  # A replaced execution must not remove its successor's.
+                staged_writes.remove_write_directory(replaced_directory)
             (directory / path.name).write_bytes(data or b"")
             commit_directory = staged_writes.create_commit_directory(directory)
             staged_path = commit_directory / staged_writes.MAIN_FILE_NAME

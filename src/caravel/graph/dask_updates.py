@@ -5,6 +5,7 @@ What the user's functions read is also monitored while they run.
 """
 
 import collections
+import contextlib
 import dataclasses
 import functools
 import gc
@@ -183,12 +184,26 @@ class _WrittenData:
         to_text = str.__str__ if issubclass(type(value), str) else str
         return is_path and self._is_written_path(to_text(value))
 
+    @functools.cached_property
+    def _working_directory_names(self) -> set[str] | None:
+        with contextlib.suppress(OSError):
+            return {"", os.curdir, os.pardir, *map(str.casefold, os.listdir())}
+        return None
+
+    def _may_exist(self, path: str) -> bool:
+        """Most strings are data, so a relative path must start with a listed name."""
+        if not (name := path.partition("/")[0]).isascii():  # A file system may normalize it.
+            return True
+        names = self._working_directory_names
+        return names is None or name.casefold() in names
+
     def _match_path(self, text: str) -> bool:
         if not 0 < len(text) < _MAX_PATH_LENGTH or "\0" in text:
             return False
         locations = [locate_remote_path(text)]
         path = text.removeprefix("file://")
-        if os.path.exists(path := os.path.expanduser(path) if path.startswith("~/") else path):
+        path = os.path.expanduser(path) if path.startswith("~/") else path
+        if self._may_exist(path) and os.path.exists(path):
             locations.append(locate_local_path(path))
         for location in locations:
             if location in self.store_roots:

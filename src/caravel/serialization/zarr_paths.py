@@ -3,6 +3,7 @@
 Importing this module requires Zarr 3.
 """
 
+import pathlib
 import socket
 from collections.abc import AsyncGenerator
 from typing import Any
@@ -19,6 +20,9 @@ class _Node:
     def __init__(self, store: Any, path: str) -> None:
         self._path = StorePath(store, path)
         self._metadata_paths = [self._path / key for key in _NODE_KEYS]
+        # A store of Zarr 2 may have only the consolidated metadata of a group.
+        for group_path in (node_path := pathlib.PurePosixPath(path)), *node_path.parents:
+            self._metadata_paths.append(StorePath(store, str(group_path / ".zmetadata")))
         self._is_written = False  # If so, this process may have removed the metadata itself.
 
     async def require_metadata(self, is_write: bool) -> None:

@@ -1,4 +1,3 @@
-# known-issue: N529
 # marks: slow
 """`to_textfiles` of a bag calls `os.stat` in the client for each string of its data.
 

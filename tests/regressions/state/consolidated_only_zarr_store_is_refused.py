@@ -1,4 +1,3 @@
-# known-issue: N536
 # marks: slow
 """A Zarr 2 store that has only consolidated metadata fails at its first empty chunk.
 

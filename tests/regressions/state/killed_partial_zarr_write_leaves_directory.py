@@ -1,5 +1,4 @@
-# known-issue: N534
-# marks: slow intermittent
+# marks: slow
 """After a worker's machine is lost in a write of part of a Zarr chunk, its staging directory stays.
 
 The task runs again and the run completes, but `.caravel-*` with a copy of the chunk remains among
