@@ -31,3 +31,8 @@ Waiting for all other commits before the confirmation made the confirmations seq
 
 The commits of one file remain sequential, with their syncs: the 400 tasks took 10 to 15 s on a busy machine, against 2.8 to 3.6 s on
 0.4.0. The first writer after one that was paused or killed in its commit waits for 1 s.
+
+## Still open
+
+`test_writer_does_not_wait_for_another_commit` is the expected failure. The wait is what keeps the revocations rare, and no other
+fix was built.

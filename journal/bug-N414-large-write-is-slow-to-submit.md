@@ -25,3 +25,8 @@ The first conversion stops at the first write. An array is located once per comp
 
 That write still takes 12.3 s. The rest is the search for reads of written data (N103) and for writes that only the client can make,
 which visits each task. It is linear in the number of chunks.
+
+## Still open
+
+`test_compilation_of_a_write_searches_each_task_at_most_twice` is the expected failure: 50 chunks take 512 searches of a task's
+operands. No other fix was built.

@@ -24,10 +24,11 @@ stream explains, the heap is traversed for them. That takes a fraction of a seco
 At first a closed IPC writer was closed again, which appended a second footer.
 The Zstandard, PyTables, ORC and `simplecache` rows have no test.
 
-## Still open
+## Given up
 
-No attempt was built, and the following is an argument, not a proof.
 A writer of an unlisted class that keeps its own buffer is not flushed. It has no known method for that, so only its finalizer writes
-the buffer, and that would mean an exit of the interpreter after each task that leaves a descriptor open. The next task then opens
-the file again, and truncates it: a kept stream such as that of `test_tasks_append_through_a_kept_arrow_stream` would lose all rows
-but the last, although it is right today without a buffer. `test_unlisted_writer_is_written_out` is the expected failure.
+the buffer. `test_unlisted_writer_is_written_out` is the expected failure.
+
+One attempt ran the finalizers that name `write`, and ended the executor, after each task that left a descriptor open which no Python
+stream explains. That test then passed. But the next task opened its file again and truncated it, so
+`test_tasks_append_through_a_kept_arrow_stream`, which is right today, kept one of its three rows.
