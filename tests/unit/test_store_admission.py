@@ -2,6 +2,7 @@ import contextlib
 import shutil
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 from caravel.protocol.errors import ClusterOverloadedError
@@ -81,7 +82,9 @@ def test_returned_graphs_lock_no_light_user_out_and_are_bounded(tmp_path):
 
 def test_plan_that_a_majority_has_no_room_for_is_refused(tmp_path):
     admission = AdmissionControl(tmp_path, lambda: 0)
-    admission.is_majority_full = lambda pending_size: pending_size > 10_000
+    # The size of PLAN depends on the modules that other test files have imported.
+    free_size = len(msgspec.msgpack.encode(PLAN))
+    admission.is_majority_full = lambda pending_size: pending_size > free_size
     admission.admit_run("small", "ada", PLAN)
     with pytest.raises(ClusterOverloadedError, match=r"majority.*caravel delete"):
         admission.admit_run("large", "ada", build_plan(task_count=20_000))
