@@ -18,3 +18,6 @@ renamed file could also leave no room for the leader's snapshot, which was a reg
 **Tests.** `damaged_index_deletes_only_history.py`, `corrupt_log_deletes_only_history.py`, `renamed_history_blocks_recovery.py`.
 
 **Cost.** A start on a damaged file checks it up to three times. The renamed file takes space until an operator deletes it.
+
+**Unexplained.** `corrupt_log_deletes_only_history.py` failed once in CI, and its output was not kept. It passed 60 runs under load, and 72
+with a stop at a random time of the start. Reading for it found [N560](bug-N560-force-verify-unlinks-history.md).

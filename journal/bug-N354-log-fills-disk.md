@@ -28,17 +28,19 @@ files' sizes showed three causes, and reading showed a fourth.
 | Cause | Fix |
 |---|---|
 | A measurement was up to 0.2 s old. Meanwhile the log grew by 8 MB, and the follower's history took up to 16 MB. | Each log byte since a measurement counts eight times, so the steps shrink near the limit. The leader checks after each 256 KiB that it proposes, and the first batch after a hold has 64 commands. |
-| Equal followers differ by a history transaction or a snapshot. One reached 0 before the majority counted as full. | One running replica below the reserve holds the commits once a majority is below three times the reserve. |
+| Equal followers differ by a history transaction or a snapshot. One reached 0 before the majority counted as full. | One running replica below the reserve holds the commits once a majority is silent or below three times the reserve. |
 | A snapshot left only 2 MiB. | Like the history, it leaves its own size, from 2 to 16 MiB. |
 | Only the leader's disk could refuse a submission, whose plan is in the log. | The leader also refuses a plan that would take a majority below the reserve. |
 
 Held commands now also count toward the queue limit, and a handover prefers a follower that answers. It could choose a dead one whose
 last measurement had room.
 
-The followers' lowest free space was 0 to 4.8 MB in three runs before, and 5.5 to 12.5 MB after. With equal disks it rose from 9 to 10 MB.
+The followers' lowest free space was 0 to 4.8 MB in three runs before, and 3.1 to 12.9 MB in 13 runs after, ten of them on saturated
+cores. Equal disks kept at least 8.5 MB, about as before.
 
 **Tests.** Both cases of the script, `tests/unit/test_disk_monitor.py`, and one test each in `test_command_batcher.py` and
 `test_store_admission.py`.
 
 **Cost.** Per measurement, the log grows by at most an eighth of a majority's free space. With one full replica, runs wait below 384 MiB
 on the others, not 128 MiB. A replica whose disk is far smaller than the majority's still fills it and exits.
+If plans alone have filled smaller followers, their next snapshot may fit only after nearly all of those runs are cancelled and deleted.

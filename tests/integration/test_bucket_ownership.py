@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from caravel.store.blobs import bucket_ownership
 from caravel.store.blobs.bucket_ownership import CLAIM_FILE_NAME, prepare_claim
 from tests.blob_shard import generate_blob, open_blob_shard, run_in_event_loop
 from tests.integration import test_blob_object_storage
@@ -64,6 +65,28 @@ async def test_clone_from_before_a_later_blob_is_a_copy(tmp_path, s3_server):
 async def test_directory_of_an_earlier_release_may_be_a_copy(tmp_path, s3_server):
     async with open_blob_shard(tmp_path, s3_server.config) as shard:
         assert await restart_and_detect_conflict(shard.replicas[1], None)
+
+
+@run_in_event_loop
+async def test_only_a_prefix_that_a_majority_uses_binds_a_replica(tmp_path, s3_server, monkeypatch):
+    monkeypatch.setattr(bucket_ownership, "_CLAIM_TIMEOUT_S", 0.0)
+
+    async def start_replica(replica_index, prefix):
+        config = msgspec.structs.replace(s3_server.config, prefix=prefix)
+        addresses, directory = ["host:1"] * 3, tmp_path / str(replica_index)
+        prepare_claim(directory, replica_index, addresses[0])
+        storage = bucket_ownership.OwnedObjectStorage(
+            config, tmp_path.name, replica_index, addresses, directory, None, None
+        )
+        await storage.verify_access()
+
+    (tmp_path / "shard.identity").touch()
+    for replica_index, prefix in [(0, "wrong"), (1, "right")]:
+        with pytest.raises(OSError, match="start the other replicas"):
+            await start_replica(replica_index, prefix)
+    await start_replica(0, "right")
+    with pytest.raises(OSError, match="another bucket or prefix"):
+        await start_replica(0, "third")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N27: it equals the original")

@@ -79,3 +79,11 @@ async def test_silent_replica_holds_no_commits_and_is_the_last_successor(monkeyp
         await shard.wait_for_measurement()
         assert not monitor.must_hold_commits(0)
         assert list(map(set, monitor.list_unfit_replicas(0))) == [{0, 1, 2}, {2}, {2}, set()]
+
+
+@run_in_event_loop
+async def test_full_replica_that_the_majority_needs_holds_commits(monkeypatch, tmp_path):
+    shard = MonitoredShard(monkeypatch, tmp_path, [9000, 100, None])
+    with contextlib.closing(shard.monitor) as monitor:
+        await shard.wait_for_measurement()
+        assert monitor.must_hold_commits(0)

@@ -127,6 +127,7 @@ class OwnedObjectStorage(ObjectStorage):
         self._claim = _load_claim(directory, replica_index)
         self._location = _read_location(directory, addresses[replica_index])
         self._is_renewed = False
+        self._is_prefix_verified = False  # Whether a majority has written to it.
         self._has_new_references = asyncio.Event()  # Since the last token.
         self._next_token = secrets.token_hex(16)
         self._check_lock = asyncio.Lock()
@@ -171,6 +172,9 @@ class OwnedObjectStorage(ObjectStorage):
         try:
             await self._check_ownership()
             await self._wait_for_other_claims()
+            async with self._check_lock:
+                self._is_prefix_verified = True
+                await self._save_written_tokens()
         except OSError as location_error:
             return location_error
         self.access_problem = self._location_problem = None
@@ -199,7 +203,7 @@ class OwnedObjectStorage(ObjectStorage):
         async with self._check_lock:
             with _translate_errors():
                 token = await self._read_object(self._claim.key)
-            # An empty token means that the first write of the object is unconfirmed.
+            # An empty token means that this replica has not yet served under any prefix.
             if token is None and not self._is_renewed and all(self._claim.tokens or [""]):
                 self._refuse_location(
                     f"this replica has written {self._claim.key} to another bucket or prefix than "
@@ -240,9 +244,15 @@ class OwnedObjectStorage(ObjectStorage):
         except BaseException:
             self._has_new_references.set()
             raise
-        self._claim.tokens = list(filter(None, self._claim.tokens))[-_MAX_TOKEN_COUNT:]
-        await asyncio.to_thread(_save_claim, self._directory, self._claim)
+        await self._save_written_tokens()
         self._is_renewed, self._next_token = True, secrets.token_hex(16)
+
+    async def _save_written_tokens(self) -> None:
+        """Keep the empty token while the prefix may be wrong, so that it can be corrected."""
+        tokens = self._claim.tokens
+        empty_tokens = [""] if "" in tokens and not self._is_prefix_verified else []
+        self._claim.tokens = empty_tokens + list(filter(None, tokens))[-_MAX_TOKEN_COUNT:]
+        await asyncio.to_thread(_save_claim, self._directory, self._claim)
 
     async def _read_object(self, key: str) -> str | None:
         try:

@@ -77,8 +77,10 @@ class DiskMonitor:
         if self._is_majority(full_indices):
             return True
         # Equal disks differ by a history transaction or a snapshot, so one of them fills first.
-        if self._is_majority(low_indices):
-            return not set(full_indices).issubset(self._list_silent_replicas())
+        # The shard also needs a full replica in place of a silent one.
+        silent_indices = set(self._list_silent_replicas())
+        if self._is_majority(silent_indices.union(low_indices)):
+            return not silent_indices.issuperset(full_indices)
         unmeasured_links = [link for link in self._links if link not in self._measurements]
         is_unmeasured = self._is_majority(unmeasured_links)
         return is_unmeasured and self._get_log_size() > MAX_UNMEASURED_LOG_SIZE
