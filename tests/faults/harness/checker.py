@@ -4,6 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import json
+import os
 import re
 import tempfile
 import zlib
@@ -74,7 +75,14 @@ def _check_node_logs(directories, report):
 
 
 def _find_files(directories, pattern):
-    return sorted({path for directory in directories for path in Path(directory).rglob(pattern)})
+    # `Path.rglob` raises if a starting replica removes its `partial` directory meanwhile.
+    paths = {
+        Path(parent, name)
+        for directory in directories
+        for parent, _, names in os.walk(directory)
+        for name in names
+    }
+    return sorted(path for path in paths if path.match(pattern))
 
 
 def _group_records(paths, report):
