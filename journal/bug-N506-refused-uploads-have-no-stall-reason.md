@@ -6,8 +6,8 @@
 
 **Cause.** [N426](bug-N426-held-commits-have-no-stall-reason.md) covers held commits, but uploads stop earlier.
 
-**Fix.** Each disk measurement says whether its replica has refused a blob in the last 5 s. While a majority has, a run without a recent commit
-or another reason names the disk space. That includes a run that is only executing a long task.
+**Fix.** Each disk measurement lists the runs whose blobs its replica has refused in the last 5 s. While a majority lists a run that has no
+recent commit and no other reason, its stall reason names the disk space. The first fix caused [N592](bug-N592-refused-upload-hides-nested-deadlock.md).
 
 **Test.** `refused_uploads_have_no_stall_reason.py`.
 

@@ -38,8 +38,8 @@ class TaskHooks:
         # Returns once the store has confirmed that no other execution has replaced this one.
         self.confirm_run: Callable[[], None] = request_confirmation
         # Lets the worker start another task, which this one is waiting for.
-        # Its argument is `ReleaseSlot.stall_reason`.
-        self.release_slot: Callable[[str | None], None] | None = None
+        # Its arguments are the fields of `ReleaseSlot`.
+        self.release_slot: Callable[[str | None, str], None] | None = None
         # Set by a task whose repeat could read other data. Its output is then stored durably.
         self.needs_checkpoint = False
         # Returns the names of the task and of its executor, joined by their only hyphen.

@@ -373,3 +373,17 @@ def test_held_commands_keep_their_order_and_let_a_submission_pass(tmp_path):
             assert assignments[0].owner == WORKER_IDS[0]
 
     asyncio.run(hold_commands())
+
+
+def test_held_commands_count_toward_the_queue_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr("caravel.store.leader.worker_gateway.MAX_QUEUED_COMMAND_COUNT", 3)
+
+    async def send_claims():
+        with contextlib.ExitStack() as stack:
+            shard, worker_id = FuzzedShard(tmp_path, stack), WORKER_IDS[0]
+            shard.batcher.set_task_hold(True)
+            for _ in range(4):
+                shard.send_message(worker_id, ClaimTasks(worker_id, 0, f"{2:028x}", [(0, 1)]))
+            shard.connections[worker_id].pause_reading.assert_called_once()
+
+    asyncio.run(send_claims())

@@ -276,7 +276,7 @@ class AsyncRun:
                 invalidate_listings()  # The tasks may have written files.
                 return result
             if task_hooks.release_slot is not None:
-                task_hooks.release_slot(info.stall_reason)
+                task_hooks.release_slot(info.stall_reason, info.pool)
             if deadline.is_expired:
                 detail = info.stall_reason or f"{info.committed_count}/{info.task_count} tasks"
                 raise self._build_timeout_error(deadline, f"is {info.status} ({detail})")

@@ -56,8 +56,8 @@ class TaskRequests:
                         self._channel.receive_request()
                         raise
 
-    def _release_slot(self, stall_reason: str | None) -> None:
+    def _release_slot(self, stall_reason: str | None, pool: str) -> None:
         if self._pid == getpid():
             with self._lock:
                 if self._pid is not None:
-                    self._channel.send_reply(ReleaseSlot(stall_reason))
+                    self._channel.send_reply(ReleaseSlot(stall_reason, pool))

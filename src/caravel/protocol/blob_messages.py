@@ -82,7 +82,8 @@ class MeasureDisk(Message):
 class DiskSpace(Message):
     free_size: int
     total_size: int
-    is_refusing: bool = False  # It has refused a blob for lack of space in the last seconds.
+    # Of the blobs that it has refused for lack of space in the last seconds.
+    refused_namespaces: list[bytes] = []
 
 
 RequestBody = (

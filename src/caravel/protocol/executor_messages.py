@@ -135,6 +135,7 @@ class ReleaseSlot(Message):
     """The task waits for a run. It repeats this every second, and the worker decides."""
 
     stall_reason: str | None  # Of that run.
+    pool: str  # Of that run.
 
 
 ExecutorRequest = ExecuteTask | ExecuteBatch | OutputAllocated | LoadFunction | RunConfirmed

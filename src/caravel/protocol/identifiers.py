@@ -87,6 +87,11 @@ def build_output_blob_id(run_id: RunId, digest: bytes) -> BlobId:
     return _OUTPUT_PREFIX + digest + bytes.fromhex(run_id[_NAMESPACE_OFFSET:])
 
 
+def get_blob_namespace(blob_id: BlobId) -> bytes:
+    """Return the suffix that all output blob IDs of a run and its retries share."""
+    return blob_id[len(_OUTPUT_PREFIX) + DIGEST_SIZE :]
+
+
 def is_content_blob(blob_id: BlobId) -> bool:
     return blob_id.startswith(_CONTENT_PREFIX) and len(blob_id) == _CONTENT_BLOB_ID_SIZE
 

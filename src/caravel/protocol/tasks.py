@@ -118,6 +118,7 @@ class TaskSpec(Record):
     position: float | None = None
     random_seed: bytes = b""  # See `build_task_seed`.
     is_recovery: bool = False  # A restore, or a task that has lost an owner.
+    is_nested: bool = False  # A task has submitted its run.
 
 
 class TaskOutput(Record):

@@ -67,6 +67,7 @@ class WorkerNode:
         self._scheduler = Scheduler(
             worker_id, settings.slots, settings.memory_limit, self._network, self._runner
         )
+        self._scheduler.dispatcher.pool = settings.pool
         self._registration: asyncio.Future[None] = self._loop.create_future()
         self._drain_request = asyncio.Event()
         self._adoptions: dict[tuple[WorkerId | None, RunId], asyncio.Task[None]] = {}

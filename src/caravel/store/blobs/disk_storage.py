@@ -182,7 +182,7 @@ class DiskStorage:
                 self.on_table_loss()
 
     def _write_group(self, group: dict[BlobId, memoryview]) -> None:
-        self._files.check_free_space(sum(map(len, group.values())))
+        self._files.check_free_space(sum(map(len, group.values())), group)
         self._table.write_blobs(group)
 
     def _verify_row(self, blob_id: BlobId) -> int | None:

@@ -14,7 +14,7 @@ from caravel.configuration.private_files import write_private_file
 from caravel.file_system import sync_path, write_fully
 from caravel.protocol.blob_messages import Chunk, DiskSpace
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
-from caravel.protocol.identifiers import BlobId
+from caravel.protocol.identifiers import BlobId, get_blob_namespace
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, MIB, MIN_FREE_BLOB_DISK_SIZE
 from caravel.store.blobs.storage import (
     FORMAT_VERSION,
@@ -55,7 +55,7 @@ class BlobFiles:
         self.table_path = self._root / "small.sqlite"
         self.intact_time_path = self._root / "intact-time"
         self._storage_kind = storage_kind
-        self._refusal_expiry_time = 0.0
+        self._refusal_expiry_times: dict[bytes, float] = {}  # By blob namespace.
         self._verification_times_ns: dict[BlobId, int] = {}
         self._partitions = [self._root / f"{index:02x}" for index in range(PARTITION_COUNT)]
         table_name = self.table_path.name
@@ -89,13 +89,17 @@ class BlobFiles:
 
     def measure_disk(self) -> DiskSpace:
         usage = shutil.disk_usage(self._root)
-        return DiskSpace(usage.free, usage.total, time.monotonic() < self._refusal_expiry_time)
+        for namespace, expiry_time in self._refusal_expiry_times.copy().items():
+            if expiry_time < time.monotonic():
+                self._refusal_expiry_times.pop(namespace, None)
+        return DiskSpace(usage.free, usage.total, list(self._refusal_expiry_times))
 
-    def check_free_space(self, write_size: int) -> None:
+    def check_free_space(self, write_size: int, blob_ids: Iterable[BlobId]) -> None:
         usage = shutil.disk_usage(self._root)
         min_free_size = min(MIN_FREE_BLOB_DISK_SIZE, usage.total // 20)
         if usage.free - write_size < min_free_size:
-            self._refusal_expiry_time = time.monotonic() + _REFUSAL_LIFETIME_S
+            for namespace in map(get_blob_namespace, blob_ids):
+                self._refusal_expiry_times[namespace] = time.monotonic() + _REFUSAL_LIFETIME_S
             raise OSError(
                 errno.ENOSPC,
                 f"the disk is full: free_size={usage.free} minus {write_size=} is below "
@@ -193,7 +197,7 @@ class PartialFile:
 
     def write_chunks(self, chunks: list[memoryview]) -> None:
         with self._lock:
-            self._files.check_free_space(self._blob_size - self._written_size)
+            self._files.check_free_space(self._blob_size - self._written_size, [self._blob_id])
             descriptor = self._open_file()
             for data in chunks:
                 write_fully(descriptor, data, self._written_size)

@@ -9,6 +9,12 @@ from pathlib import Path
 
 from caravel.protocol.blob_messages import DiskSpace, MeasureDisk
 from caravel.protocol.errors import CaravelError
+from caravel.protocol.identifiers import (
+    DIGEST_SIZE,
+    RunId,
+    build_output_blob_id,
+    get_blob_namespace,
+)
 from caravel.protocol.limits import MIB, MIN_FREE_COMMIT_DISK_SIZE
 from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.link import BlobLink
@@ -85,9 +91,12 @@ class DiskMonitor:
         is_unmeasured = self._is_majority(unmeasured_links)
         return is_unmeasured and self._get_log_size() > MAX_UNMEASURED_LOG_SIZE
 
-    def is_refusing_uploads(self) -> bool:
+    def is_refusing_uploads(self, run_id: RunId) -> bool:
+        namespace = get_blob_namespace(build_output_blob_id(run_id, bytes(DIGEST_SIZE)))
         disks = (item.disk for item in self._measurements.values() if item.is_current)
-        return self._is_majority([disk for disk in disks if disk is not None and disk.is_refusing])
+        return self._is_majority(
+            [disk for disk in disks if disk and namespace in disk.refused_namespaces]
+        )
 
     def list_unfit_replicas(self, pending_size: int) -> list[list[int]]:
         """Return shrinking lists of the replica indices that a leadership transfer should avoid."""

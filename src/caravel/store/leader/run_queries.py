@@ -54,7 +54,7 @@ class RunQueries:
         running_tasks: RunningTaskReader,
     ) -> None:
         self.describe_task_hold: Callable[[], str | None] = lambda: None
-        self.is_refusing_uploads: Callable[[], bool] = lambda: False
+        self.is_refusing_uploads: Callable[[RunId], bool] = lambda run_id: False
         self._slot_waits = SlotWaitDetector(registry, running_tasks)
         self._state = state
         self._raft = raft
@@ -177,7 +177,7 @@ class RunQueries:
             )
             if info.stall_reason is None and run.record.header.pool in self._get_deadlocked_pools():
                 info.stall_reason = DEADLOCK_REASON
-            if info.stall_reason is None and self.is_refusing_uploads():
+            if info.stall_reason is None and self.is_refusing_uploads(info.id):
                 info.stall_reason = describe_upload_wait(run.record)
         return info
 

@@ -98,7 +98,7 @@ def find_deadlocked_pools(table: RunTable, registry: WorkerRegistry) -> set[str]
 
 
 def describe_upload_wait(record: RunRecord) -> str | None:
-    """Call this while a majority refuses uploads. A run with small outputs still advances."""
+    """Call this while a majority refuses the run's uploads. Its small outputs still commit."""
     if _has_recent_commit(record, time.time() - MIN_STALL_AGE_S):
         return None
     return "the store's disks refuse outputs for lack of space; free it with `caravel delete`"

@@ -32,7 +32,8 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
         _commit_reused_output(run, output, failed_record.commits[task_index])
         record.ready_indices[task_index] = failed_record.ready_indices[task_index]
         if output.is_stored and output.is_unverified:
-            run.mark_if_temporary(task_index, output.size)
+            is_optional = failed_record.temporary_indices.get(task_index, False)
+            run.mark_if_temporary(task_index, output.size, is_optional)
         for input_index in run.get_inputs(task_index):
             if input_output := failed_record.outputs[input_index]:
                 reused_outputs.append(input_output)

@@ -58,7 +58,9 @@ class ExecutionListener(Protocol[ExecutionT_contra]):
     def confirm_run(self, execution: ExecutionT_contra, on_confirmed: Callable[[], None]) -> None:
         """See `RunnerListener.confirm_run`."""
 
-    def release_slot(self, execution: ExecutionT_contra, stall_reason: str | None) -> None:
+    def release_slot(
+        self, execution: ExecutionT_contra, stall_reason: str | None, pool: str
+    ) -> None:
         """See `ReleaseSlot`."""
 
     def handle_batch_end(self, last_execution: ExecutionT_contra) -> None:

@@ -311,7 +311,7 @@ class ExecutorPool(Generic[ExecutionT]):
             self._listener.confirm_run(execution, lambda: executor.send(RunConfirmed()))
             return
         if isinstance(reply, ReleaseSlot):
-            self._listener.release_slot(execution, reply.stall_reason)
+            self._listener.release_slot(execution, reply.stall_reason, reply.pool)
             return
         if isinstance(reply, AllocateOutput):
             # The function has returned, and a wait for memory is not its fault.

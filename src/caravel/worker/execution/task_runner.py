@@ -204,8 +204,8 @@ class TaskRunner:
 
         self.events.confirm_run(execution.spec, handle_answer)
 
-    def release_slot(self, execution: PinnedExecution, stall_reason: str | None) -> None:
-        self.events.handle_run_wait(execution.spec, stall_reason)
+    def release_slot(self, execution: PinnedExecution, stall_reason: str | None, pool: str) -> None:
+        self.events.handle_run_wait(execution.spec, stall_reason, pool)
 
     def handle_batch_end(self, last_execution: PinnedExecution) -> None:
         self.events.handle_slot_transferred(last_execution.spec)

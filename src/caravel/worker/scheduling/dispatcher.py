@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from caravel.protocol.client_messages import DEADLOCK_REASON, SLOT_WAIT_REASON
 from caravel.protocol.identifiers import RunId, get_shard_index
+from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
 from caravel.worker.scheduling.commands import CommandSender
@@ -60,6 +61,7 @@ class Dispatcher:
         self.restores = RestoreTracker(state, host, runner, commands, on_change)
         self.short_tasks = ShortTaskBatcher(state, host, runner, on_change)
         self.executed_task_count = 0
+        self.pool = DEFAULT_POOL
         self._state = state
         self._host = host
         self._runner = runner
@@ -236,13 +238,18 @@ class Dispatcher:
             self._state.set_task_state(task, UPLOADING)
             self._on_change()
 
-    def handle_run_wait(self, spec: TaskSpec, stall_reason: str | None) -> None:
+    def handle_run_wait(self, spec: TaskSpec, stall_reason: str | None, pool: str) -> None:
         if task := self._find_task(spec):
             task.run_wait_at = self._host.get_time()
-        if stall_reason == DEADLOCK_REASON or (
-            stall_reason == SLOT_WAIT_REASON and self._is_blocked_by_run_waits()
+        if (pool == self.pool or self._has_queued_nested_run()) and (
+            stall_reason == DEADLOCK_REASON
+            or (stall_reason == SLOT_WAIT_REASON and self._is_blocked_by_run_waits())
         ):
             self.handle_slot_released(spec)
+
+    def _has_queued_nested_run(self) -> bool:
+        """A run of another pool can depend on this worker only through a run that it submits."""
+        return any(run.queued_tasks[0].spec.is_nested for run in self._state.queue.iterate_runs())
 
     def _is_blocked_by_run_waits(self) -> bool:
         """Return whether the next task does not fit, and every slot holder waits for a run."""

@@ -41,8 +41,8 @@ class RunnerListener(Protocol):
     def handle_slot_released(self, spec: TaskSpec) -> None:
         """The function returned, and its durable output's upload began."""
 
-    def handle_run_wait(self, spec: TaskSpec, stall_reason: str | None) -> None:
-        """The function waits for a run with `stall_reason`. This repeats every second."""
+    def handle_run_wait(self, spec: TaskSpec, stall_reason: str | None, pool: str) -> None:
+        """The function waits for a run in `pool` with `stall_reason`. This repeats every second."""
 
     def handle_slot_transferred(self, spec: TaskSpec) -> None:
         """`spec` is the last task of its batch that starts, so it has the batch's slot."""

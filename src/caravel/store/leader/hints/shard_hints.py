@@ -111,6 +111,7 @@ class ShardHints:
             spec.estimate = hints.estimates[run.get_template_index(index)]
             spec.join_index = hints.join_indices[index]
             spec.position = hints.positions.get(index)
+            spec.is_nested = run.record.header.parent_run_id is not None
             spec.stage = index * hints.stages_per_task - hints.heights[index]
             if hints.is_chained[index] and len(spec.inputs) <= 1 and spec.expected_digest is None:
                 spec.successor_probability = 1.0  # Most tasks have no join before or after them.
