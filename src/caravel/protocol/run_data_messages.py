@@ -17,6 +17,7 @@ class ImportedOutput(Record):
     # Of the task that computed it. Of another user's task, only the position at its end.
     random_seed: bytes = b""
     drawn_mask: int = 0  # See `TaskOutput`.
+    is_temporary: bool = False  # The completion of `run_id` would have released its blob.
 
 
 ReuseTable = dict[bytes, list[ImportedOutput]]

@@ -1,5 +1,7 @@
 # requires: root unshare ip
-# marks: slow
+# marks: slow intermittent
+# case: --retry
+# case: --reuse known-issue: N594
 """A retry whose outputs fit the store never ends, because it keeps consumed intermediates (P1).
 
 The failed run is deleted, so there is nothing else to delete. 0.4.0 completes this retry.

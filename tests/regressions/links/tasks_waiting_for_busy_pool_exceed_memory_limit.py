@@ -1,8 +1,11 @@
 # marks: slow
+# case: --plain
+# case: --nested
 """Tasks that wait for a run in another, busy pool release their `memory` and slot (WRK23).
 
 They block nothing that they wait for. Each release starts the next one, so all tasks of the run
 execute at once on one slot, and each reserves 3/4 of the memory limit. 0.4.0 runs one at a time.
+--nested: a task in a third pool submits those tasks.
 --control: the other pool is idle.
 """
 
@@ -37,6 +40,13 @@ def process_region(user_file, directory, index):
     return result
 
 
+@caravel.task
+def process_regions(user_file, directory):
+    with caravel.connect(user_file) as client:
+        nodes = [process_region.bind(user_file, directory, i) for i in range(TASK_COUNT)]
+        return client.submit(nodes, pool="default").result()
+
+
 def count_concurrent_tasks(directory):
     path = directory / "events"
     changes = list(map(int, path.read_text().split())) if path.exists() else []
@@ -51,7 +61,12 @@ def main():
             client.submit(train_model.bind(path), pool="gpu")
             wait_until((path / "is_training").exists)
         nodes = [process_region.bind(f"{path}/ada.toml", path, i) for i in range(TASK_COUNT)]
-        run, deadline = client.submit(nodes), time.monotonic() + 12
+        if "--nested" in sys.argv:
+            cluster.add_worker(pool="drivers", slots=1)
+            run = client.submit(process_regions.bind(f"{path}/ada.toml", path), pool="drivers")
+        else:
+            run = client.submit(nodes)
+        deadline = time.monotonic() + 12
         while time.monotonic() < deadline and not run.get_status().is_final:
             if count_concurrent_tasks(path) == TASK_COUNT:
                 break

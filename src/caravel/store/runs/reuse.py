@@ -42,6 +42,8 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
 def import_outputs(run: ActiveRun, imports: RunImports) -> None:
     for task_index, output in sorted((imports.reused_outputs | imports.referenced_outputs).items()):
         _import_output(run, task_index, output)
+        if output.is_temporary and output.reference.is_stored:
+            run.mark_if_temporary(task_index, output.reference.size)
     run.record.plan.task_seeds = {}  # The logged plan has the same dict.
     assign_reuse_seeds(run, imports.reused_outputs, range(run.record.plan.task_count))
     if imports.reuse_table:

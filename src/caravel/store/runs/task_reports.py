@@ -88,6 +88,7 @@ def _export_output(
         reference = replace(reference, is_stored=False)  # It may be released before its import.
     output = ImportedOutput(record.header.run_id, replace(reference, holder=None))
     if reference.is_stored:
+        output.is_temporary = result_index in record.temporary_indices
         blob_id = reference.get_blob_id(output.run_id)
         output.read_token = create_output_token(issue_token, blob_id, reference.size)
     elif result_index != task_index and not reference.is_durable:

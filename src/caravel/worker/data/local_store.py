@@ -56,9 +56,11 @@ class LocalStore(ObjectStore):
         finally:
             buffer.release()
 
-    async def verify_spilled(self, objects: Iterable[StoredObject]) -> bool:
+    async def verify_spilled(
+        self, objects: Iterable[StoredObject], is_replaceable: bool = False
+    ) -> bool:
         """Check the digests of the spilled ones of the pinned `objects`; remove corrupt ones."""
-        corrupt_objects = await find_corrupt_objects(self.spill, objects)
+        corrupt_objects = await find_corrupt_objects(self.spill, objects, is_replaceable)
         self._counters.digest_mismatches += len(corrupt_objects)
         for stored in corrupt_objects:
             self._remove_object(stored)

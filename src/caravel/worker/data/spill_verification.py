@@ -20,9 +20,12 @@ _HASH_CHUNK_SIZE = 1 * MIB
 
 
 async def find_corrupt_objects(
-    spill: SpillDirectory, objects: Iterable[StoredObject]
+    spill: SpillDirectory, objects: Iterable[StoredObject], is_replaceable: bool
 ) -> list[StoredObject]:
-    """Return those of the pinned `objects` whose spill file does not match their digest."""
+    """Return those of the pinned `objects` whose spill file does not match their digest.
+
+    While the disk hangs, this raises `TimeoutError`. With `is_replaceable`, it returns them.
+    """
     unchecked_objects = [stored for stored in objects if stored.is_spilled]
     corrupt_objects = []
 
@@ -34,6 +37,9 @@ async def find_corrupt_objects(
             try:
                 is_intact = await spill.run_in_thread(check, stored.content)
             except TimeoutError:
+                if not is_replaceable:
+                    unchecked_objects.clear()
+                    raise
                 is_intact = False
             if not is_intact:
                 logger.warning("discarding the corrupt spill file path=%s", stored.content.path)

@@ -24,7 +24,7 @@ async def attempt_upload(
         return False
     output.receipts = None
     try:
-        if not await store.verify_spilled(pinned_objects):
+        if not await store.verify_spilled(pinned_objects, is_replaceable=True):  # Not committed.
             return False
         content = pinned_objects[0].content
         data = content if isinstance(content, bytes) else content.map_view()

@@ -432,7 +432,15 @@ class TaskRunner:
 
     def _verify_and_submit(self, execution: PinnedExecution) -> None:
         async def verify_inputs() -> None:
-            if await self._store.verify_spilled(execution.pinned_objects):
+            try:
+                is_intact = await self._store.verify_spilled(execution.pinned_objects)
+            except TimeoutError as error:
+                self._store.unpin_objects(execution.pinned_objects)
+                message = f"the task needs a spill file, and its disk hangs: {error.strerror}"
+                failure = TaskFailure("worker_fault", DISK_HUNG_TYPE_NAME, message)
+                self.events.handle_task_failure(execution.spec, failure)
+                return
+            if is_intact:
                 self._monitor_disk(execution)
                 self._pool.submit_execution(execution)
             else:

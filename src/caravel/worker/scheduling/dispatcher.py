@@ -241,15 +241,16 @@ class Dispatcher:
     def handle_run_wait(self, spec: TaskSpec, stall_reason: str | None, pool: str) -> None:
         if task := self._find_task(spec):
             task.run_wait_at = self._host.get_time()
-        if (pool == self.pool or self._has_queued_nested_run()) and (
+        if (pool == self.pool or self._has_queued_nested_run(spec.run_id)) and (
             stall_reason == DEADLOCK_REASON
             or (stall_reason == SLOT_WAIT_REASON and self._is_blocked_by_run_waits())
         ):
             self.handle_slot_released(spec)
 
-    def _has_queued_nested_run(self) -> bool:
+    def _has_queued_nested_run(self, waiting_run_id: RunId) -> bool:
         """A run of another pool can depend on this worker only through a run that it submits."""
-        return any(run.queued_tasks[0].spec.is_nested for run in self._state.queue.iterate_runs())
+        runs = (run for run in self._state.queue.iterate_runs() if run.run_id != waiting_run_id)
+        return any(run.queued_tasks[0].spec.is_nested for run in runs)
 
     def _is_blocked_by_run_waits(self) -> bool:
         """Return whether the next task does not fit, and every slot holder waits for a run."""
