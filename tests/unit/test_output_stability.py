@@ -1,6 +1,7 @@
 """An output is either verified, with bytes that no earlier task affects, or stored durably."""
 
 import json
+import pathlib
 import subprocess
 import sys
 
@@ -92,3 +93,14 @@ def test_output_with_the_path_of_package_data_is_not_verified():
             assert output_stability.is_verified == expected
     finally:
         output_stability.set_package_directories([])
+
+
+class Scene(type(pathlib.Path())):
+    pass
+
+
+def test_path_with_attributes_is_not_verified():
+    scene = Scene("scene.tif")
+    scene.creation_time = 1.5
+    serialize_output(scene, None)
+    assert not output_stability.is_verified

@@ -4,7 +4,6 @@ Imported only by processes that have loaded NumPy. Stored pickles call its publi
 """
 
 import gc
-import mmap
 import operator
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
@@ -31,10 +30,10 @@ from caravel.serialization.buffer_views import (
 from caravel.serialization.pandas_blocks import uses_copy_on_write
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.buffers import (
-    find_memory_owner,
+    MapContent,
     group_by_owner,
-    private_mappings,
 )
+from caravel.serialization.task_state.buffers import is_writable_map as is_writable_map
 
 Override = tuple[Array, tuple[Any, ...]]
 """An array, and the reduction to use for it."""
@@ -44,29 +43,9 @@ _MIN_FILLED_FRACTION = 0.125
 _MAX_SPARSE_RANGE_SIZE = 1 * MIB  # A range up to this size is copied for any views.
 
 
-class _MapContent(bytes):
-    """The content of a writable map. Its arrays are read-only, also in later tasks."""
-
-
-def is_writable_map(array: Any) -> bool:
-    """Return whether a write to `array` would reach a file, or would have before its copy."""
-    if array.base is None:
-        return False
-    owner = find_memory_owner(array)
-    if not isinstance(owner, mmap.mmap):
-        return type(owner) is _MapContent
-    if not array.flags.writeable or owner in private_mappings or "ACCESS_COPY" in repr(owner):
-        return False
-    try:
-        owner.size()
-    except (OSError, ValueError):  # It is anonymous.
-        return False
-    return True
-
-
 def build_map_copy(buffer: Any, dtype: Any, order: Any, *shape: int) -> Array:
     shared_state.has_read_only_arrays = True
-    return np.ndarray(shape, dtype, _MapContent(buffer), 0, None, order)
+    return np.ndarray(shape, dtype, MapContent(buffer), 0, None, order)
 
 
 def build_read_only_view(array: Any) -> Any:

@@ -191,7 +191,7 @@ def create_empty_class(
     metaclass: Any, name: str, bases: tuple[Any, ...], namespace: dict[str, Any]
 ) -> type:
     """The user's hooks must not see an empty class. Stored pickles call this."""
-    library_metaclass = next(item for item in metaclass.__mro__ if not _is_user_class(item))
+    library_metaclass = find_library_metaclass(metaclass)
     with contextlib.ExitStack() as stack:
         for base in set().union(*(item.__mro__ for item in types.resolve_bases(bases))):
             if _is_user_class(base) and (hook := vars(base).get("__init_subclass__")):
@@ -202,6 +202,11 @@ def create_empty_class(
         return types.new_class(
             name, bases, {"metaclass": metaclass}, lambda body: body.update(namespace)
         )
+
+
+def find_library_metaclass(metaclass: Any, base: type = type) -> Any:
+    """Return the first subclass of `base` in the MRO of `metaclass` that is not the user's."""
+    return next(x for x in metaclass.__mro__ if issubclass(x, base) and not _is_user_class(x))
 
 
 def _is_user_class(cls: type) -> bool:

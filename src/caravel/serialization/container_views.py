@@ -12,11 +12,18 @@ import sys
 import types
 import weakref
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeVar
 
 from caravel.protocol.errors import SerializationError
 
-PARTIAL_VIEW_TYPES: tuple[type, ...] = type({}.keys()), type({}.values())
+T = TypeVar("T")
+
+# The last two are partial only in the second call of `retry_with_detached_views`.
+PARTIAL_VIEW_TYPES: tuple[type, ...] = (
+    *(type({}.keys()), type({}.values())),
+    *(type({}.items()), types.MappingProxyType),
+)
+_detaches_views = contextvars.ContextVar("detaches_views", default=False)
 _RETAINED_ITEMS_NAME = "_caravel_retained_items"
 # The weak containers of the value that is being loaded, unless it is a function's state.
 _loaded_containers = contextvars.ContextVar[list[Any] | None]("loaded_containers", default=None)
@@ -43,7 +50,21 @@ def _reduce_whole_view(view: Any) -> Any:
     is_plain = type(mapping) in (dict, collections.OrderedDict, collections.Counter)
     if type(mapping) is collections.defaultdict:  # A function's closure may hold anything.
         is_plain = isinstance(mapping.default_factory, type | None)
-    return reduce_dict_view(view) if is_plain else NotImplemented
+    return reduce_dict_view(view) if is_plain and not _detaches_views.get() else NotImplemented
+
+
+def retry_with_detached_views(serialize: Callable[[], T]) -> T:
+    """Pickling a dict fails if another thread resizes it. cloudpickle copies a view atomically."""
+    try:
+        return serialize()
+    except RuntimeError as error:
+        if not str(error).endswith(("changed size during iteration", "mutated during iteration")):
+            raise
+    token = _detaches_views.set(True)
+    try:
+        return serialize()
+    finally:
+        _detaches_views.reset(token)
 
 
 def _reduce_weak_container(container: Any) -> Any:

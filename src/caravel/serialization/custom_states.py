@@ -32,7 +32,7 @@ def reduce_custom_state(value: Any) -> Any:
     cls: Any = type(value)
     set_state = getattr(cls, "__setstate__", None)
     if not (_is_user_method(cls.__getstate__) or _is_user_method(set_state)):
-        return _reduce_value_subclass(value) if _omits_attributes(cls) else NotImplemented
+        return _reduce_value_subclass(value) if omits_attributes(cls) else NotImplemented
     has_own_reduction = any(
         getattr(cls, name) is not getattr(object, name) for name in ("__reduce__", "__reduce_ex__")
     )
@@ -62,7 +62,7 @@ def reduce_custom_state(value: Any) -> Any:
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def _omits_attributes(cls: type) -> bool:
+def omits_attributes(cls: type) -> bool:
     """Return whether `cls` is the user's, and inherits a pickle that has only a value."""
     is_user_class = get_module_kind(cls.__module__) in USER_KINDS or is_copied_class(cls)
     if not is_user_class or cls in copyreg.dispatch_table:

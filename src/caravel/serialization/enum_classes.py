@@ -5,7 +5,7 @@ import decimal
 import enum
 from typing import Any
 
-from caravel.serialization.classes import is_native_class
+from caravel.serialization.classes import find_library_metaclass, is_native_class
 
 _SCALAR_BASES = bytes, complex, float, int, str, tuple
 _REDUCIBLE_BASES = datetime.date, datetime.datetime, datetime.timedelta, decimal.Decimal, frozenset
@@ -25,6 +25,33 @@ def list_member_rows(cls: Any) -> list[MemberRow] | None:
     return [(name, member._value_, _get_arguments(base, member)) for name, member in members]
 
 
+def needs_lookup_by_name(member: Any) -> bool:
+    """Return whether pickle's call of the class with a copy of the value may not give `member`."""
+    cls: Any = type(member)
+    if cls._member_map_.get(member._name_) is not member:
+        return False
+    has_own_call = (
+        type(cls).__call__ is not find_library_metaclass(type(cls), enum.EnumType).__call__
+    )
+    return has_own_call or _differs_from_copy(member._value_, set())
+
+
+def _differs_from_copy(value: Any, visited_ids: set[int]) -> bool:
+    """Return whether `value` is or holds a NaN, an array, or an object that equals only itself."""
+    cls: Any = type(value)
+    if value is None or issubclass(cls, type | enum.Enum) or id(value) in visited_ids:
+        return False
+    visited_ids.add(id(value))
+    if issubclass(cls, float | complex | decimal.Decimal):
+        return "nan" in str(value).lower()
+    if cls.__eq__ is object.__eq__ or hasattr(cls, "__array__"):
+        return True
+    parts = list(getattr(value, "__dict__", {}).values())
+    if issubclass(cls, tuple | list | set | frozenset | dict):
+        parts += [*value, *value.values()] if issubclass(cls, dict) else value
+    return any(_differs_from_copy(item, visited_ids) for item in parts)
+
+
 def _find_native_base(cls: type) -> Any:
     return next(filter(is_native_class, cls.__mro__))
 
@@ -38,7 +65,12 @@ def _get_arguments(base: Any, member: object) -> tuple[Any, ...]:
 
 
 def create_enum(
-    bases: tuple[type, ...], name: str, qualified_name: str, rows: list[MemberRow], module: str
+    bases: tuple[type, ...],
+    name: str,
+    qualified_name: str,
+    rows: list[MemberRow],
+    module: str,
+    metaclass: Any = None,
 ) -> type:
     """Return an enum with members, and without other attributes. Stored pickles call this."""
     pending_rows = iter(rows)
@@ -49,14 +81,15 @@ def create_enum(
         object.__setattr__(member, "_value_", value)
         return member
 
-    metaclass: Any = type(bases[-1])
-    namespace = metaclass.__prepare__(name, bases)
+    metaclass = metaclass or type(bases[-1])
+    namespace = find_library_metaclass(metaclass, enum.EnumType).__prepare__(name, bases)
     if rows:
         namespace["__new__"], namespace["__init__"] = create_member, lambda *_: None
     is_flag = issubclass(bases[-1], enum.Flag)
     for index, (member_name, value, _) in enumerate(rows):
         namespace[member_name] = value if is_flag else index
-    cls: type = metaclass.__new__(metaclass, name, bases, namespace)
+    # The `__new__` of the user's metaclass has already run.
+    cls: type = find_library_metaclass(metaclass).__new__(metaclass, name, bases, namespace)
     cls.__module__, cls.__qualname__ = module, qualified_name
     for hook_name in ("__init__", "__new_member__", "_new_member_") if rows else ():
         if hook_name in vars(cls):

@@ -19,7 +19,7 @@ import sys
 import types
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.arguments.running_task import running_task
@@ -222,7 +222,8 @@ def _list_calls(function: Any, cls: type) -> list[str]:
     for item in functions:
         if type(item) is not types.FunctionType:
             continue
-        for name, value in _iterate_callees(item.__code__, item.__builtins__ | item.__globals__):  # type: ignore[attr-defined]
+        scope = cast(Any, item).__builtins__ | item.__globals__
+        for name, value in _iterate_callees(item.__code__, scope):
             values = [value] if value is not None else [vars(x).get(name) for x in cls.__mro__]
             callees = [getattr(x, "__func__", x) for x in values if _is_user_function(x)]
             functions += [x for x in callees if x not in functions]

@@ -70,7 +70,9 @@ def _reduce_crs(crs: Any) -> Any:
     """Rasterio's pickle has only the WKT, which changes the `repr`."""
     if get_package_name(type(crs)) != "rasterio":
         return NotImplemented
-    if (match := _LAST_AUTHORITY.search(text := crs.to_wkt())) is None:
+    if not (text := crs.to_wkt()):  # Its own pickle cannot be loaded.
+        return type(crs), ()
+    if (match := _LAST_AUTHORITY.search(text)) is None:
         return NotImplemented
     try:
         is_registered = crs.from_epsg(code := int(match[1])).to_wkt() == text

@@ -11,6 +11,7 @@ from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT, MIB
 from caravel.serialization.classes import get_copied_class_token, get_package_name
+from caravel.serialization.custom_states import omits_attributes
 from caravel.serialization.modules.locations import SCRIPT_NAMES, USER_KINDS, get_module_kind
 from caravel.serialization.reducers import get_global_name
 
@@ -73,7 +74,8 @@ class OutputStability:
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def _has_stable_instances(cls: type) -> bool:
     if get_module_kind(cls.__module__) in USER_KINDS or get_copied_class_token(cls):
-        return all(map(_has_stable_instances, cls.__bases__))
+        # Such a class's constructor may assign a timestamp, which is no part of its value.
+        return not omits_attributes(cls) and all(map(_has_stable_instances, cls.__bases__))
     package_name = get_package_name(cls)
     if cls.__name__ == "MaskedArray":  # The bytes below its mask may be uninitialized.
         return False

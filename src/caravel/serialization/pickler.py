@@ -23,6 +23,7 @@ from caravel.serialization.classes import (
 from caravel.serialization.container_views import PARTIAL_VIEW_TYPES, reduce_partial_view
 from caravel.serialization.context.option_credentials import reduce_file_system
 from caravel.serialization.custom_states import reduce_custom_state
+from caravel.serialization.enum_classes import needs_lookup_by_name
 from caravel.serialization.finalizers import guard_finalizers
 from caravel.serialization.function_values import reduce_function_value
 from caravel.serialization.instances import reduce_without_hooks
@@ -75,7 +76,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.references = references
 
     def dump(self, value: Any) -> None:
-        with cache_pickle_results():
+        with cache_pickle_results(self.references is not None):
             super().dump(value)
 
     def reducer_override(self, value: Any) -> Any:
@@ -89,6 +90,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduction
         if issubclass(type(value), type):
             return self._reduce_class(value)
+        if issubclass(type(value), enum.Enum) and needs_lookup_by_name(value):
+            return getattr, (type(value), value._name_)
         if isinstance(value, Dependency):
             raise GraphError(
                 f"{value!r} is inside a closure, a global variable, an array or a task's output, "

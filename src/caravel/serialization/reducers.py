@@ -14,6 +14,7 @@ from typing import Any
 import cloudpickle
 
 from caravel.serialization.annotations import ANNOTATION_REDUCERS
+from caravel.serialization.classes import find_library_metaclass
 from caravel.serialization.container_views import CONTAINER_REDUCERS
 from caravel.serialization.enum_classes import create_enum, list_member_rows
 from caravel.serialization.geometry_objects import GEOMETRY_REDUCERS
@@ -68,6 +69,9 @@ def extend_enum_reduction(cls: type[enum.Enum], reduction: tuple[Any, ...]) -> t
     arguments = bases, name, qualified_name, values, *remainder
     if (rows := list_member_rows(cls)) is not None:
         constructor, arguments = create_enum, (bases, name, qualified_name, rows, cls.__module__)
+    if type(cls) is not type(bases[-1]):
+        state[0]["__class__"] = type(cls)
+        arguments += () if rows is None else (type(cls),)
     state = set_state, state, attributes, *_list_value_aliases(cls)
     return constructor, arguments, state, None, None, _set_enum_state
 
@@ -86,7 +90,11 @@ def _list_value_aliases(cls: type[enum.Enum]) -> list[tuple[object, str]]:
 def _set_enum_state(cls: type[enum.Enum], state: tuple[Any, ...]) -> None:
     set_state, (namespace, slot_state), attributes, *value_aliases = state
     non_members = {name: item for name, item in namespace.items() if name not in attributes}
+    metaclass = non_members.pop("__class__", type(cls))
+    # The hooks of the user's metaclass may refuse these assignments.
+    type.__setattr__(cls, "__class__", find_library_metaclass(metaclass, enum.EnumType))
     set_state(cls, (non_members, slot_state))
+    type.__setattr__(cls, "__class__", metaclass)
     for name, member in cls.__members__.items():
         vars(member).update(attributes[name])
     cls._value2member_map_.update({value: cls._member_map_[name] for value, name in value_aliases})

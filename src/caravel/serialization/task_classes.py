@@ -52,7 +52,7 @@ def load_class_constant(cls: type, name: str) -> object:
 def select_enum_value(token: str, name: str, copy: object) -> object:
     """Return the value of a member that an earlier value has loaded, or else `copy`."""
     enum_class: Any = _find_loaded_class(token)
-    return copy if enum_class is None else enum_class[name]._value_
+    return copy if enum_class is None else enum_class._member_map_[name]._value_
 
 
 def load_enum_value(token: str, name: str, cls: type) -> object:

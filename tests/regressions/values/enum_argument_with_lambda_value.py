@@ -1,4 +1,3 @@
-# known-issue: N468
 """A member of a script's enum cannot be an argument if its value is a lambda.
 
 The control passes the member's name.

@@ -1,4 +1,3 @@
-# known-issue: N467
 """A task's copy of an enum lacks its metaclass, so it iterates over other members.
 
 The control filters the members in the task.

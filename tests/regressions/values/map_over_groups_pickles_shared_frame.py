@@ -1,11 +1,11 @@
-# known-issue: N466
-# marks: slow intermittent
+# marks: slow
 """`map` over the groups of a dataframe with list cells pickles the shared frame for each call.
 
 The control passes the frame in the same way, but its groups hold none of the frame's lists.
 """
 
-import time
+import cProfile
+import pstats
 
 import pandas as pd
 from _support import IS_CONTROL, start_cluster
@@ -27,16 +27,15 @@ def create_frame():
 
 def measure_map(source):
     groups = [group for _, group in source.groupby(source.id // 100)]
-    start_time = time.process_time()
-    nodes = compute_share.map(groups, fields=fields)
-    duration = time.process_time() - start_time
+    with cProfile.Profile() as profile:
+        nodes = compute_share.map(groups, fields=fields)
     assert client.submit(nodes).result(timeout=120) == [100 / ROW_COUNT] * len(groups)
-    return duration
+    return pstats.Stats(profile).total_calls
 
 
 fields = create_frame()
 with start_cluster() as client:
     baseline = measure_map(create_frame())
-    duration = measure_map(create_frame() if IS_CONTROL else fields)
-print(f"expected at most {MAX_RATIO} times {baseline:.2f} s for map, got {duration:.2f} s")
-raise SystemExit(duration > MAX_RATIO * baseline)
+    call_count = measure_map(create_frame() if IS_CONTROL else fields)
+print(f"expected at most {MAX_RATIO} times {baseline} function calls for map, got {call_count}")
+raise SystemExit(call_count > MAX_RATIO * baseline)

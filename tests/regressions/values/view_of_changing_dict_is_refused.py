@@ -1,7 +1,7 @@
-# known-issue: N464
-# marks: slow intermittent
+# marks: slow
 # case: items
 # case: proxy
+# case: proxy global
 """`bind` refuses the `items()` or a mapping proxy of a dict to which another thread adds.
 
 0.4.0 copied the items in one native call. The control has no such thread.
@@ -34,7 +34,8 @@ with start_cluster() as client:
     stop_event = threading.Event()
     thread = threading.Thread(target=add_scenes, args=(scenes, stop_event))
     thread.start()
-    outcomes = [describe_outcome(run_task, client, has_scenes, view) for _ in range(20)]
+    call = [lambda: has_scenes(view)] if "global" in sys.argv else [has_scenes, view]
+    outcomes = [describe_outcome(run_task, client, *call) for _ in range(20)]
     stop_event.set()
     thread.join()
 exit_with_comparison([], [item for item in outcomes if item is not True])

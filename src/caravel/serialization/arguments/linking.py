@@ -98,7 +98,8 @@ def _link_to_capture(
                 raise MissingPathError
     if joint_values:
         members = {id(value): copies.pop(id(value)) for value in joint_values}
-        snapshot = _snapshot_jointly(joint_values, tuple(item[1] for item in members.values()))
+        snapshots = tuple(item[1] for item in members.values())
+        snapshot = _snapshot_jointly(joint_values, snapshots, is_current)
         copies[id(joint_values)] = joint_values, snapshot, snapshot.object_groups
         if not holders.keys().isdisjoint(members):
             holders[id(joint_values)] = copies[id(joint_values)]
@@ -188,9 +189,17 @@ def _link_globals(
     return links
 
 
-def _snapshot_jointly(values: tuple[Any, ...], snapshots: tuple[Any, ...]) -> ArgumentSnapshot:
+def _snapshot_jointly(
+    values: tuple[Any, ...], snapshots: tuple[Any, ...], is_current: bool
+) -> ArgumentSnapshot:
     if not all(type(item) is ArgumentSnapshot and item.is_repeated for item in snapshots):
-        return snapshot_argument(values, {})
+        # Otherwise each call of `map` would compare its shared arguments again.
+        current_parts = {
+            id(value): item
+            for value, item in zip(values, snapshots, strict=True)
+            if is_current and type(item) is ArgumentSnapshot and item.parts is None
+        }
+        return snapshot_argument(values, {}, current_parts=current_parts)
     if (snapshot := _joint_snapshots.get(snapshots)) is None:
         snapshot = _joint_snapshots[snapshots] = snapshot_argument(values, {})
         snapshot.is_repeated = True

@@ -15,7 +15,7 @@ from caravel.serialization.classes import has_base_class, is_frozen_dataclass
 from caravel.serialization.columns import Reduction
 from caravel.serialization.library_objects import find_stable_reducer
 from caravel.serialization.nan_objects import NanTable
-from caravel.serialization.pandas_blocks import BlockSeparator
+from caravel.serialization.pandas_blocks import BlockSeparator, uses_copy_on_write
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 from caravel.serialization.reducers import get_global_name
 from caravel.serialization.set_layout import SetReducer, has_pickle_order
@@ -87,7 +87,7 @@ class ArgumentPickler(CodePickler):
         data, parts = self._pickle_parts(value)
         pandas_objects, self._pandas_objects = self._pandas_objects, []
         arrays = parts and [array for part in parts for array in self.list_arrays(part)]
-        self.arrays = arrays and list(map(weakref.ref, arrays))
+        self.arrays = arrays and list(map(weakref.ref, _omit_lazy_copies(arrays, pandas_objects)))
         buffers = self._collect_buffers() if arrays and self.has_buffers else {}
         if arrays and self._storages:
             buffers |= {id(item): item for item in self._storages.values()}
@@ -271,6 +271,20 @@ class ArgumentPickler(CodePickler):
         except Exception:
             return None
         return pickler.arrays
+
+
+def _omit_lazy_copies(arrays: list[Any], pandas_objects: list[object]) -> list[Any]:
+    """pandas copies such a block before a write, so no other argument can see that write."""
+    if not (pandas_objects and uses_copy_on_write()):
+        return arrays
+    frames: list[Any] = [item for item in pandas_objects if "_mgr" in getattr(item, "__dict__", ())]
+    copy_ids = {
+        id(getattr(block.values, "_ndarray", block.values))
+        for frame in frames
+        for block in frame._mgr.blocks
+        if block.refs.has_reference()
+    }
+    return [item for item in arrays if id(item) not in copy_ids]
 
 
 def _has_state(function: types.FunctionType) -> bool:

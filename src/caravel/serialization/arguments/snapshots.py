@@ -1,7 +1,7 @@
 """Serializes a mutable argument at `bind`. See journal/change-detection.md."""
 
 import weakref
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from caravel.protocol.errors import GraphError, SerializationError
@@ -18,6 +18,7 @@ from caravel.serialization.arguments.shared_objects import (
     find_shared_objects,
 )
 from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.container_views import retry_with_detached_views
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.pickler import Dependency
 from caravel.serialization.task_state.capture import FunctionCapture, RootSet, intern_roots
@@ -173,13 +174,17 @@ def snapshot_argument(
     value: object,
     instance_indices: dict[int, int] | None = None,
     overrides: Collection[Override] = (),
+    current_parts: Mapping[int, ArgumentSnapshot] | None = None,
 ) -> ArgumentSnapshot:
-    """`instance_indices` are those of a `FunctionCapture` that shares objects with `value`."""
+    """`instance_indices` are those of a `FunctionCapture` that shares objects with `value`.
+
+    `current_parts` has, by `id`, the snapshots of parts that need no comparison.
+    """
     try:
         if instance_indices is None:
-            return _take_snapshot(value)
+            return retry_with_detached_views(lambda: _take_snapshot(value))
         pickler = _SnapshotPickler(ReferenceCollector(instance_indices))
-        return _serialize_argument(value, [pickler], overrides)
+        return _serialize_argument(value, [pickler], overrides, (), current_parts)
     except Exception as error:
         snapshot = ArgumentSnapshot(b"", None)
         snapshot.error = error  # Submission raises it, and names the task.
@@ -305,6 +310,7 @@ def _serialize_argument(
     picklers: list[_SnapshotPickler],
     overrides: Collection[Override] = (),
     link_rounds: Sequence[dict[int, Override]] | None = (),
+    current_parts: Mapping[int, ArgumentSnapshot] | None = None,
 ) -> ArgumentSnapshot:
     """`link_rounds` has the links that earlier pickles have found. With None, none is needed."""
     all_overrides = [*(x for links in link_rounds or () for x in links.values()), *overrides]
@@ -346,7 +352,7 @@ def _serialize_argument(
             if isinstance(part, Dependency):
                 root_sets.append(part.output_roots)
             elif type(part) not in DEFERRED_TYPES:
-                parts[index] = _take_snapshot(part)
+                parts[index] = (current_parts or {}).get(id(part)) or _take_snapshot(part)
                 # The scan that `scan_plain_data` skipped would have had another result.
                 if parts[index].parts is not None or (
                     parts[index].arrays and id(part) in arrayless_ids
@@ -363,7 +369,7 @@ def _serialize_argument(
         if (links or nan_links) and link_rounds is not None:
             rounds = _add_link_round(link_rounds, links, nan_links, all_overrides)
             if rounds is not link_rounds:
-                return _serialize_argument(value, picklers, overrides, rounds)
+                return _serialize_argument(value, picklers, overrides, rounds, current_parts)
     if root_sets:
         snapshot.root_sets = tuple(filter(None, dict.fromkeys(root_sets)))
     if len(snapshot.data) > MAX_INLINE_LITERAL_SIZE:

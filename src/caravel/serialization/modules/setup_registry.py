@@ -94,9 +94,12 @@ class SetupRegistry:
 
     def list_classes(self) -> list[type]:
         """Return those that setup functions have defined. Any output may hold their instances."""
+        return list(self.collect_classes().values())
+
+    def collect_classes(self) -> dict[GlobalName, type]:
         entries = (item for item in self.entries.values() if isinstance(item, StoredSetup))
-        values = (self.values.get(key) for item in entries for key, _, _ in item.classes)
-        return [value for value in values if isinstance(value, type)]
+        values = {key: self.values.get(key) for item in entries for key, _, _ in item.classes}
+        return {key: value for key, value in values.items() if isinstance(value, type)}
 
     def list_value_ids(self) -> list[int]:
         return list(map(id, self.values.values()))

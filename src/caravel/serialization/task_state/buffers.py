@@ -135,6 +135,26 @@ def find_memory_owner(array: Any) -> Any:
     return owner
 
 
+class MapContent(bytes):
+    """The content of a writable map. Its arrays are read-only, also in later tasks."""
+
+
+def is_writable_map(array: Any) -> bool:
+    """Return whether a write to `array` would reach a file, or would have before its copy."""
+    if array.base is None:
+        return False
+    owner = find_memory_owner(array)
+    if not isinstance(owner, mmap.mmap):
+        return type(owner) is MapContent
+    if not array.flags.writeable or owner in private_mappings or "ACCESS_COPY" in repr(owner):
+        return False
+    try:
+        owner.size()
+    except (OSError, ValueError):  # It is anonymous.
+        return False
+    return True
+
+
 def group_by_owner(arrays: Iterable[Any]) -> dict[int, list[Any]]:
     """Only the arrays of one group can overlap. Its key is the `id` of their memory's owner."""
     groups: dict[int, list[Any]] = {}

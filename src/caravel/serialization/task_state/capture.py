@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MAX_PACKED_LITERAL_SIZE
 from caravel.serialization.columns import NUMBER_TYPES
+from caravel.serialization.container_views import retry_with_detached_views
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.modules.locations import get_registered_name
 from caravel.serialization.modules.setup_registry import setups
@@ -228,7 +229,7 @@ class FunctionCapture:
     def _read_state(self) -> tuple[ResourceSearch, StatePickler, StateSnapshot]:
         search = ResourceSearch()
         try:
-            pickler = self._pickle_state(None)
+            pickler = retry_with_detached_views(lambda: self._pickle_state(None))
         except Exception:
             pickler = self._pickle_state(search)
         self._copies = pickler.copies

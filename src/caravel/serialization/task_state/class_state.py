@@ -187,13 +187,13 @@ def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:
     live_state.guard_bases(cls)
     for member_name, member_attributes in members.items():
         for name, value in member_attributes.items():
-            live_state.assign_value(vars(cls[member_name]), name, value)
-        namespace = vars(cls[member_name])
+            live_state.assign_value(vars(cls._member_map_[member_name]), name, value)
+        namespace = vars(cls._member_map_[member_name])
         own_names = [name for name in namespace if name[0] == name[-1] == "_"]
         remove_other_names(namespace, [*own_names, *member_attributes])
         live_state.guard_names(namespace)
         with contextlib.suppress(TypeError):  # The value is not hashable.
-            cls._value2member_map_[member_attributes["_value_"]] = cls[member_name]
+            cls._value2member_map_[member_attributes["_value_"]] = cls._member_map_[member_name]
     if defaults is not None:
         _set_defaults(cls, *defaults)
 

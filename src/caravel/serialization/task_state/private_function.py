@@ -150,7 +150,7 @@ class PrivateFunction:
             flags = [cache.update_aliases(successors) for cache in self._shared_caches.values()]
             self._records_parts = any(flags)
 
-    def _record_present_state(self) -> StateSnapshot | None:
+    def _record_present_state(self) -> DataSnapshot | None:
         """Unlike `_snapshot`, the result has the running task's changes."""
         if self._snapshot is None:
             return None

@@ -19,7 +19,7 @@ from caravel.serialization.task_state.cache_aliases import (
     Successors,
 )
 from caravel.serialization.task_state.cache_settings import SettingTransitions, build_call_key
-from caravel.serialization.task_state.snapshot import Comparison
+from caravel.serialization.task_state.data_snapshot import DataSnapshot
 from caravel.serialization.task_state.state_reducers import CacheEntry, list_cache_entries
 
 _MAX_RESCANNED_ENTRY_COUNT = 1024  # Listing the entries takes time in proportion to their number.
@@ -29,7 +29,7 @@ _ENTRY_COUNT_PER_MISS = 64
 
 class SharedCache:
     def __init__(
-        self, parameters: dict[str, Any], take_snapshot: Callable[[], Comparison | None]
+        self, parameters: dict[str, Any], take_snapshot: Callable[[], DataSnapshot | None]
     ) -> None:
         """`take_snapshot` records the present state of the newest load, once that is complete."""
         self._take_snapshot = weakref.WeakMethod(take_snapshot)  # Its owner holds this cache.
@@ -128,7 +128,10 @@ class SharedCache:
             handlers, figures = _collect_handlers(), _collect_figures()
             result = self._function(*args, **kwargs)
             self._transitions.record_call(call_key, settings, running_task.read_settings())
-            self._has_effects |= snapshot is not None and not snapshot.is_current()
+            if snapshot is not None:  # The call may have changed such a value after its creation.
+                self._has_effects |= not snapshot.is_current() or snapshot.has_filled_properties(
+                    result
+                )
             self._is_repeatable &= _collect_handlers() <= handlers
             if not (self._has_effects and self._is_repeatable):
                 new_figures = _collect_figures() - figures
@@ -147,6 +150,8 @@ class SharedCache:
 
         Return whether the results had any.
         """
+        if self._has_effects and not self._is_repeatable:
+            return False  # Only the discarded objects have the calls' changes.
         try:
             self._replace_aliases(successors)
         except (MissingSuccessorError, RecursionError):
