@@ -1,21 +1,14 @@
-# N464: `bind` refuses a view of a dict to which another thread adds
+# N464: `bind` refused a view of a dict to which another thread adds
 
-## Found by
+**Found by.** A model tester. It is a regression of the fix that keeps views attached; 0.4.0 doesn't have it.
 
-A model tester. It is a regression of the fix that keeps views attached; 0.4.0 doesn't have it.
+**Symptom.** `d.items()` or a mapping proxy raised "dictionary changed size", as the dict itself does.
 
-## How it showed
+**Cause.** The view is pickled with its live dict. cloudpickle copied the items in one native call.
 
-`d.items()` or a mapping proxy raised "dictionary changed size", as the dict itself does.
+**Fix.** After that error, `retry_with_detached_views` pickles the argument or the function's state once more, with cloudpickle's copies of views.
+A view stays attached if the same pickle holds its plain dict. Detaching views whenever another thread exists would have reopened the silent bug in every notebook.
 
-## Cause
+**Tests.** `tests/regressions/values/view_of_changing_dict_is_refused.py`.
 
-The view is pickled with its live dict. cloudpickle copied the items in one native call.
-
-## Still open
-
-No fix has been tried. Detaching the view whenever another thread exists would reopen the silent bug in every notebook.
-
-## Test
-
-`tests/regressions/values/view_of_changing_dict_is_refused.py`, an expected failure.
+**Cost.** A second pickle after the error; not measured. In that pickle, views of other mappings can be separate copies too, as in 0.4.0.

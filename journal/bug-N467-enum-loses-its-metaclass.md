@@ -1,21 +1,14 @@
-# N467: A script's enum loses its own metaclass
+# N467: A script's enum lost its own metaclass
 
-## Found by
+**Found by.** A model tester. 0.4.0 has it too.
 
-A model tester. 0.4.0 has it too.
+**Symptom.** A task iterated over a member that the metaclass's `__iter__` hides, without an error.
 
-## How it showed
+**Cause.** `create_enum` took the metaclass from the last base class.
 
-A task iterated over a member that the metaclass's `__iter__` hides, without an error.
+**Fix.** The pickle has the metaclass if it differs from that of the last base. The load creates and fills the class through the library's
+metaclass, so the user's `__new__` and `__setattr__` do not run again. Members are read from `_member_map_`, and not through the user's `__getitem__`.
 
-## Cause
+**Tests.** `tests/regressions/values/enum_loses_its_metaclass.py`, and `enums_with_metaclasses` in `tests/programs/value_fidelity.txt`.
 
-`create_enum` takes the metaclass from the last base class.
-
-## Still open
-
-No fix has been tried. The metaclass must be sent, without running its `__new__` again.
-
-## Test
-
-`tests/regressions/values/enum_loses_its_metaclass.py`, an expected failure.
+**Cost.** An output with such an enum has new bytes, and `create_enum` has a new last parameter with a default. The time was not measured.

@@ -1,21 +1,13 @@
-# N468: An enum member whose value is a lambda fails as an argument
+# N468: An enum member whose value is a lambda failed as an argument
 
-## Found by
+**Found by.** A model tester. 0.4.0 has it too.
 
-A model tester. 0.4.0 has it too.
+**Symptom.** The task failed when it loaded its arguments.
 
-## How it showed
+**Cause.** Pickle looks a member up by its value, and a copy of a lambda, a NaN or an array does not equal the original.
 
-The task failed when it loaded its arguments.
+**Fix.** Such a member is pickled by its name, as is one whose metaclass has its own `__call__` (`needs_lookup_by_name`). Other members keep their bytes.
 
-## Cause
+**Tests.** `tests/regressions/values/enum_argument_with_lambda_value.py`, and `enum_values_that_differ_from_their_copies` in `tests/programs/value_fidelity.txt`.
 
-Not traced. A member is looked up by its value, and a copy of a lambda equals no other.
-
-## Still open
-
-No fix has been tried. Passing the member's name works.
-
-## Test
-
-`tests/regressions/values/enum_argument_with_lambda_value.py`, an expected failure.
+**Cost.** One traversal of a member's value for each pickle that has it; not measured. An output with such a member has new bytes.
