@@ -1,0 +1,47 @@
+# known-issue: N547
+"""A view misses a task's addition if it is a global, or its dict is a subclass or `vars(object)`.
+
+With --control the view and a plain dict are both arguments.
+"""
+
+import collections
+import types
+
+from _support import IS_CONTROL, call_directly, exit_with_comparison, run_task, start_cluster
+
+BANDS = {"red": 1}
+NAMES = BANDS.keys()
+
+
+def add_band(bands, names):
+    (bands if isinstance(bands, dict) else vars(bands))["nir"] = 2
+    return list(names)
+
+
+def add_global_band(bands):
+    return add_band(bands, NAMES)
+
+
+def build_call(case):
+    if case == "global-view":
+        return add_global_band, BANDS
+    if case == "attributes":
+        return add_band, (scene := types.SimpleNamespace(red=1)), vars(scene).keys()
+    bands = {
+        "defaultdict": collections.defaultdict(int, red=1),
+        "ordered": collections.OrderedDict(red=1),
+        "counter": collections.Counter(red=1),
+        "control": {"red": 1},
+    }[case]
+    return add_band, bands, bands.keys()
+
+
+names = (
+    ["control"]
+    if IS_CONTROL
+    else ["global-view", "defaultdict", "ordered", "counter", "attributes"]
+)
+with start_cluster() as client:
+    expected = {name: call_directly(*build_call(name)) for name in names}
+    got = {name: run_task(client, *build_call(name)) for name in names}
+exit_with_comparison(expected, got)
