@@ -46,7 +46,7 @@ def reduce_custom_state(value: Any) -> Any:
         return constructor, arguments, state, *items, set_state and set_shared_state
     if state is attributes:
         return constructor, arguments, state, *items, set_state and set_linked_state
-    if _uses_lock(cls.__getstate__, attributes):  # Another thread may change the originals.
+    if _uses_lock(cls, attributes):  # Another thread may change the originals.
         return constructor, arguments, state, *items
     # `__setstate__` may keep references to nested copies, so those cannot be replaced afterwards.
     max_depth = _MAX_COMPARED_DEPTH if set_state is None else 1
@@ -90,15 +90,40 @@ def _reduce_value_subclass(value: Any) -> Any:
     return *reduction, attributes, None, None, set_raw_attributes
 
 
-def _uses_lock(get_state: Any, attributes: dict[str, Any]) -> bool:
+def _uses_lock(cls: type, attributes: dict[str, Any]) -> bool:
     has_lock = any(type(item).__name__ in _LOCK_TYPE_NAMES for item in attributes.values())
-    return has_lock or (hasattr(get_state, "__code__") and _enters_context(get_state.__code__))
+    return has_lock or _enters_context(cls)
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def _enters_context(code: types.CodeType) -> bool:
-    has_with = any(item.opname == "WITH_EXCEPT_START" for item in dis.get_instructions(code))
-    return has_with or "acquire" in code.co_names
+def _enters_context(cls: type) -> bool:
+    """Search `__getstate__`, and the methods, properties and user's functions that it names."""
+    functions = _list_methods(cls, "__getstate__")
+    for function in functions:
+        code = function.__code__
+        has_with = any(item.opname == "WITH_EXCEPT_START" for item in dis.get_instructions(code))
+        if has_with or "acquire" in code.co_names:
+            return True
+        callees = [vars(function).get("__wrapped__")]
+        if _is_user_method(function):
+            for name in code.co_names:
+                callees += *_list_methods(cls, name), function.__globals__.get(name)
+        for callee in callees:
+            is_own = type(callee) is types.FunctionType and _is_user_method(callee)
+            if is_own and callee not in functions:
+                functions.append(callee)
+    return False
+
+
+def _list_methods(cls: type, name: str) -> list[Any]:
+    """Return the function of each definition of `name` in the bases, which `super` can reach."""
+    functions = []
+    for base in cls.__mro__:
+        if type(item := vars(base).get(name)) in (staticmethod, classmethod, property):
+            item = getattr(item, "__func__", None) or getattr(item, "fget", None)
+        if type(item) is types.FunctionType:
+            functions.append(item)
+    return functions
 
 
 def _is_user_method(method: object) -> bool:
