@@ -4,7 +4,7 @@ import collections
 import operator
 from typing import Any
 
-from caravel.graph.nodes import Binding, Node, item_slices
+from caravel.graph.nodes import Binding, Node, copied_keys
 from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import OrderedGraph, build_serialization_error
 from caravel.protocol.limits import MAX_NAME_LENGTH
@@ -121,9 +121,9 @@ class FunctionTable:
 
 
 def _get_item_key(node: Node[Any]) -> ItemKey:
-    if _is_storable_key(key := node.arguments[1]):
+    if _is_storable_key(key := copied_keys.get(node, node.arguments[1])):
         return key  # type: ignore[no-any-return]
-    return get_slice_bounds(item_slices[node]) if node in item_slices else None
+    return get_slice_bounds(key) if type(key) is slice else None
 
 
 def _is_storable_key(key: object) -> bool:

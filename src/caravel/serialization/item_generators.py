@@ -2,6 +2,7 @@
 
 import collections
 import gc
+import numbers
 import types
 from typing import Any
 
@@ -24,7 +25,8 @@ def find_common_ids(container: Any, key: Any, key_lists: list[list[ItemKey]]) ->
             return set()
         groups = (_select_slices(items, keys) for keys in key_lists if bounds in keys)
     else:
-        stored_key = key if type(key) in (int, str) else None
+        if type(stored_key := convert_integer(key)) not in (int, str):
+            return set()
         groups = (
             [[item] for item in _select_items(items, keys)]
             for keys in key_lists
@@ -34,8 +36,14 @@ def find_common_ids(container: Any, key: Any, key_lists: list[list[ItemKey]]) ->
     return set.intersection(*id_sets) if id_sets else set()
 
 
+def convert_integer(key: Any) -> Any:
+    """Return an `int` for a NumPy integer, and any other key unchanged."""
+    is_integer = type(key).__module__ == "numpy" and isinstance(key, numbers.Integral)
+    return int(key) if is_integer and type(key).__name__ != "timedelta64" else key
+
+
 def get_slice_bounds(key: slice) -> ItemKey:
-    bounds = key.start, key.stop, key.step
+    bounds = convert_integer(key.start), convert_integer(key.stop), convert_integer(key.step)
     is_plain = all(item is None or (type(item) is int and abs(item) < 2**63) for item in bounds)
     return bounds if is_plain and key.step != 0 else None
 
@@ -84,12 +92,8 @@ def _select_slices(items: list[Any], keys: list[ItemKey]) -> list[list[object]]:
 
 
 def _select_items(items: list[Any] | dict[Any, Any], keys: list[Any]) -> list[object]:
-    """A task that takes a slice counts as one that takes all items, so it shares none alone."""
-    takes_all = any(key is None or isinstance(key, tuple) for key in keys)
+    """Omit slices, which may only be read, and unknown keys."""
+    keys = [key for key in keys if type(key) in (int, str)]
     if isinstance(items, dict):
-        if takes_all:
-            return list(dict.values(items))
         return [dict.__getitem__(items, key) for key in keys if dict.__contains__(items, key)]
-    if takes_all:
-        return items
     return [items[key] for key in keys if type(key) is int and -len(items) <= key < len(items)]
