@@ -1,4 +1,4 @@
-# case: slices known-issue: N93
+# case: slices
 # case: negative_index
 # case: object_arrays known-issue: N93
 # marks: slow
