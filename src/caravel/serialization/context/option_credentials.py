@@ -50,7 +50,8 @@ def parse_fsspec_variables(config: Any, variables: dict[str, str]) -> dict[str, 
 def reduce_file_system(file_system: Any) -> Any:
     """Omit the credentials that fsspec took from variables. A load takes them from its options."""
     # An instance of `CachingFileSystem` raises AttributeError for this name.
-    reduction = type(file_system).__reduce_ex__(file_system, pickle.HIGHEST_PROTOCOL)
+    file_system_class: Any = type(file_system)
+    reduction = file_system_class.__reduce_ex__(file_system, pickle.HIGHEST_PROTOCOL)
     if reduction[0] is not sys.modules["fsspec.spec"].make_instance or not reduction[1][2]:
         return NotImplemented
     cls, arguments, options = reduction[1]

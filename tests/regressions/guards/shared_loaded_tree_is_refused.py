@@ -1,0 +1,63 @@
+# known-issue: N622
+# marks: slow
+"""Another user cannot read a loaded DataTree, a Zarr value with filters, or a PNG with iTXt text.
+
+docs/security.md allows these "if their data is in memory". With --control the reader trusts the owner.
+"""
+
+import os
+import tempfile
+import warnings
+
+import numcodecs
+import numpy as np
+import PIL.Image
+import PIL.PngImagePlugin
+import xarray as xr
+from _cluster import IS_CONTROL, issue_user_file, report_outcome, start_cluster
+
+import caravel
+
+
+def read_tree(path, dataset):
+    xr.DataTree.from_dict({"/a": dataset}).to_netcdf(path)
+    return xr.open_datatree(path, engine="netcdf4").load()
+
+
+def read_zarr_2_strings(path, dataset):
+    dataset.assign_coords(band=np.array(["red", "nir"], object)).to_zarr(path, zarr_format=2)
+    return xr.open_zarr(path).load()
+
+
+def read_zarr_2_filter(path, dataset):
+    dataset.to_zarr(path, zarr_format=2, encoding={"a": {"filters": [numcodecs.Delta("f8")]}})
+    return xr.open_zarr(path).load()
+
+
+def read_png_text(path, _):
+    (text := PIL.PngImagePlugin.PngInfo()).add_itxt("XML:com.adobe.xmp", "<x/>")
+    PIL.Image.new("RGB", (4, 4)).save(path, "PNG", pnginfo=text)
+    (image := PIL.Image.open(path)).load()
+    return image
+
+
+def call_with_path(function):
+    warnings.simplefilter("ignore")
+    return function(f"{tempfile.mkdtemp()}/a", xr.Dataset({"a": ("band", np.ones(2))}))
+
+
+if __name__ == "__main__":
+    if IS_CONTROL:
+        os.environ["CARAVEL_TRUSTED_USERS"] = "ada"
+    refused_names = []
+    with start_cluster(workers=1) as (cluster, directory):
+        paths = [issue_user_file(cluster, directory, name) for name in ("ada", "bob")]
+        with caravel.connect(paths[0]) as owner, caravel.connect(paths[1]) as reader:
+            for function in read_tree, read_zarr_2_strings, read_zarr_2_filter, read_png_text:
+                run = owner.submit(caravel.task(call_with_path).bind(function), shared=True)
+                run.result(timeout=120)
+                try:
+                    reader.get_run(run.id).result(timeout=60)
+                except caravel.SerializationError:
+                    refused_names.append(function.__name__)
+    report_outcome("no refusal", refused_names, not refused_names)
