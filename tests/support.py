@@ -2,11 +2,23 @@
 
 import asyncio
 import contextlib
+import os
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import psutil
+
+
+def find_paths(directory, pattern):
+    """`Path.rglob` raises if a running node removes a subdirectory meanwhile."""
+    paths = [
+        Path(parent, name)
+        for parent, directory_names, file_names in os.walk(directory)
+        for name in directory_names + file_names
+    ]
+    return [path for path in paths if path.match(pattern)]
 
 
 def wait_until(condition, timeout_s=60.0, interval_s=0.02):

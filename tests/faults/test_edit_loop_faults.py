@@ -16,7 +16,7 @@ from tests.integration.edit_loop_tasks import (
     reverse_tile,
     take_calls,
 )
-from tests.support import wait_until
+from tests.support import find_paths, wait_until
 
 NOISE_SIZE = 3_000_000
 
@@ -65,7 +65,7 @@ def test_imported_outputs_survive_deletion_and_kills(tmp_path, mocker):
         wait_until(
             lambda: (
                 not any(
-                    any(directory.rglob(f"*{digest}*"))
+                    find_paths(directory, f"*{digest}*")
                     for directory in directories
                     for digest in unused_digests
                 )

@@ -10,7 +10,7 @@ import caravel
 from caravel.cluster.shard_requests import call_shard
 from caravel.protocol.client_messages import ListWorkers, WorkerInfo
 from tests.faults.harness.graphs import Graph, Task
-from tests.support import wait_until
+from tests.support import find_paths, wait_until
 
 
 def test_adaptive_flood_map_is_one_run_while_workers_are_killed(
@@ -51,7 +51,7 @@ def test_one_graph_becomes_visible_of_a_task_that_executes_twice(start_scenario,
     run = scenario.submit_graph(Graph(tasks, "returned"))
 
     def count_graphs():
-        lines = "".join(path.read_text() for path in scenario.directory.rglob("*.records"))
+        lines = "".join(path.read_text() for path in find_paths(scenario.directory, "*.records"))
         return lines.count('"expansion"')
 
     wait_until(count_graphs)

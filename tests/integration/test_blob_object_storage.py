@@ -24,7 +24,7 @@ from caravel.transport.credentials import issue_credentials
 from tests.blob_shard import RUN_ID, generate_blob, open_blob_shard, run_in_event_loop
 from tests.s3_proxy import open_proxy
 from tests.s3_server import S3Server
-from tests.support import wait_until, wait_until_async
+from tests.support import find_paths, wait_until, wait_until_async
 
 
 @pytest.fixture(scope="module")
@@ -57,7 +57,7 @@ async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server):
     async with open_blob_shard(tmp_path, s3_server.config) as shard:
         await shard.save_blobs(blobs)
         assert len(s3_server.list_keys(shard.config.cluster_id)) == len(blobs)
-        file_names = {path.name for path in tmp_path.rglob("*") if path.is_file()}
+        file_names = {path.name for path in find_paths(tmp_path, "*") if path.is_file()}
         assert file_names == {"storage-kind", "bucket-claim.v1"}
         for replica in shard.replicas[1:]:
             replica.stop()
@@ -186,7 +186,7 @@ def test_run_completes_only_after_an_outage_ends(tmp_path, s3_server):
         assert stalled_run.result(timeout=120) == b"x" * (6 * MIB)
         assert early_run.result(timeout=120) == literal * 7
 
-        for path in filter(lambda path: path.is_file(), tmp_path.rglob("*")):
+        for path in filter(lambda path: path.is_file(), find_paths(tmp_path, "*")):
             assert s3_server.secret.encode() not in path.read_bytes()
         for node in cluster.list_nodes():
             assert s3_server.secret not in str(psutil.Process(node.pid).environ())

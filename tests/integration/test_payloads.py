@@ -18,7 +18,7 @@ from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.errors import RunFailedError
 from caravel.protocol.identifiers import get_worker_address
 from caravel.protocol.limits import GIB, KIB, MIB
-from tests.support import wait_until
+from tests.support import find_paths, wait_until
 
 TIMEOUT_S = 200
 HELD_RESOURCE_METRICS = ["objects", "object_memory_bytes", "spill_file_bytes", "active_fetches"]
@@ -83,7 +83,7 @@ def sum_metric(cluster, name):
 
 def wait_until_released(cluster):
     wait_until(lambda: not any(sum_metric(cluster, name) for name in HELD_RESOURCE_METRICS))
-    wait_until(lambda: not list(cluster.directory.glob("**/spill/*")))
+    wait_until(lambda: not find_paths(cluster.directory, "spill/*"))
 
 
 def test_chain_sends_and_spills_nothing():

@@ -4,11 +4,9 @@ import collections
 import contextlib
 import dataclasses
 import json
-import os
 import re
 import tempfile
 import zlib
-from pathlib import Path
 
 import msgspec
 
@@ -16,6 +14,7 @@ from tests.faults.harness.promises import CHECKS, RunHistory, check_single_execu
 from tests.faults.harness.recording_client import TRANSIENT_ERRORS
 from tests.faults.harness.records import CLUSTER_KEY
 from tests.faults.harness.time_bound import TimeBound
+from tests.support import find_paths
 
 _PARTITION_SIZE = 32 << 20
 _MAX_EXAMPLE_COUNT = 8  # Per promise.
@@ -75,14 +74,7 @@ def _check_node_logs(directories, report):
 
 
 def _find_files(directories, pattern):
-    # `Path.rglob` raises if a starting replica removes its `partial` directory meanwhile.
-    paths = {
-        Path(parent, name)
-        for directory in directories
-        for parent, _, names in os.walk(directory)
-        for name in names
-    }
-    return sorted(path for path in paths if path.match(pattern))
+    return sorted({path for directory in directories for path in find_paths(directory, pattern)})
 
 
 def _group_records(paths, report):
