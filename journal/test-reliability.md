@@ -33,3 +33,13 @@ The guess was that starving the tests of CPU would expose most races. Repetition
 ## Remaining limits
 
 Most fault tests ran fewer than ten times, so a failure rate of a few percent could remain unseen.
+
+## Races in tests of 0.5.0
+
+Each failed once in a whole run on a busy machine.
+
+| Test | Cause | Change |
+|---|---|---|
+| The history checker, `test_imported_outputs_survive_deletion_and_kills` | `Path.rglob` raised when a replica removed a directory. | `find_paths` uses `os.walk`, also in three other test files. |
+| `test_close_leaves_nothing_even_with_stopped_nodes` | A listed process ended before its `SIGSTOP`. | Such a process is skipped. The task's daemon must still exist. |
+| N91's expected failure | Its thread's event was never seen as set. The cause is unconfirmed; N91 itself may show the caller a copy. | The threads signal through files. |

@@ -85,9 +85,11 @@ def test_close_leaves_nothing_even_with_stopped_nodes():
             daemon = psutil.Process(client.submit(start_daemon.bind()).result(timeout=60))
         config = load_cluster_config(cluster.cluster_file)
         assert list_markers(config)
+        daemon.suspend()
         processes = [daemon, *list_cluster_processes(cluster.list_nodes()[0].pid)]
         for process in processes:
-            process.suspend()
+            with contextlib.suppress(psutil.NoSuchProcess):  # A helper process may end by itself.
+                process.suspend()
     cluster.close()
     assert not [process for process in processes if process.is_running()]
     assert not cluster.directory.exists()

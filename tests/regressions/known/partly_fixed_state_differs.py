@@ -270,27 +270,23 @@ PROGRAMS = {
     """,
     "N91": """
         import pathlib, threading
-        pathlib.Path("events.py").write_text(
-            "import threading; has_started, has_read = threading.Event(), threading.Event()"
-        )
-        @caravel.setup
-        def import_events():
-            import events
-        import events
+        from _support import wait_until
+        # The threads signal through files, which no copy of a global can separate.
+        started_path, read_path = pathlib.Path("started").resolve(), pathlib.Path("read").resolve()
         SCALE = 1
         def get_scale():
-            events.has_started.set()
-            events.has_read.wait(TIMEOUT_S)
+            started_path.touch()
+            wait_until(read_path.exists)
             return SCALE
         thread = threading.Thread(target=caravel.run_sequential, args=[caravel.task(get_scale).bind()])
         SCALE = 2
         thread.start()
-        assert events.has_started.wait(TIMEOUT_S)
+        wait_until(started_path.exists)
         if IS_CONTROL:
-            events.has_read.set()
+            read_path.touch()
             thread.join()
         got = SCALE
-        events.has_read.set()
+        read_path.touch()
         thread.join()
         report_case("N91 global that another thread reads", 2, got)
     """,
