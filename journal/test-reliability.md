@@ -43,3 +43,4 @@ Each failed once in a whole run on a busy machine.
 | The history checker, `test_imported_outputs_survive_deletion_and_kills` | `Path.rglob` raised when a replica removed a directory. | `find_paths` uses `os.walk`, also in three other test files. |
 | `test_close_leaves_nothing_even_with_stopped_nodes` | A listed process ended before its `SIGSTOP`. | Such a process is skipped. The task's daemon must still exist. |
 | N91's expected failure | Its thread's event was never seen as set. The cause is unconfirmed; N91 itself may show the caller a copy. | The threads signal through files. |
+| N171's expected failure | It passed. By reading, a run that takes over 10 s has a mean below the test's limit. | The mark is not strict. The limit is unchanged. |

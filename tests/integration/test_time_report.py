@@ -83,8 +83,9 @@ def test_failed_attempts_count_as_slot_time(cluster):
         assert run.list_tasks()[0].last_error == "ValueError: no valid pixels"
 
 
+# Not strict: on a busy machine the run takes so long that its mean falls below the limit.
 DELETED_RUN_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N171: a deleted run keeps only its mean"
+    strict=False, raises=AssertionError, reason="N171: a deleted run keeps only its mean"
 )
 
 
