@@ -24,9 +24,12 @@ def list_workers(cluster):
     return call_shard(config, 0, ListWorkers(), list[WorkerInfo])
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def cluster():
-    """Tasks recognize the worker named "faulty" by a resource limit that Linux ignores."""
+    """Tasks recognize the worker named "faulty" by a resource limit that Linux ignores.
+
+    Each test has its own cluster, since the leader counts the failures of each worker.
+    """
     with caravel.LocalCluster(workers=2, slots=1, replicas=1) as cluster:
         command = ["prlimit", f"--locks={FAULTY_WORKER_LOCK_LIMIT}"]
         command += [sys.executable, "-m", "caravel", "worker", "--name=faulty", "--slots=3"]
