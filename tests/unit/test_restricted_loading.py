@@ -238,6 +238,31 @@ def test_only_a_loaded_dataset_loses_its_file_handle(opened_dataset):
         load_without_file_handles(serialize([opened_dataset, opened_dataset._close]))
 
 
+@pytest.mark.filterwarnings("ignore")
+def test_refusal_names_the_object_outside_the_file_handle(tmp_path):
+    xr = pytest.importorskip("xarray")
+    xr.Dataset({"a": ("x", np.ones(2))}).to_netcdf(tmp_path / "data", engine="scipy")
+    with xr.open_dataset(tmp_path / "data", engine="scipy") as dataset:
+        with pytest.raises(RestrictedValueError, match="data is still in the owner's file"):
+            load_without_file_handles(serialize(dataset))
+        with pytest.raises(RestrictedValueError, match="Popen"):
+            load_without_file_handles(serialize([dataset.load(), subprocess.Popen]))
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_codecs_load_except_pickle():
+    numcodecs, zarr = pytest.importorskip("numcodecs"), pytest.importorskip("zarr.codecs")
+    codecs = [
+        *(numcodecs.Delta("f8"), numcodecs.FixedScaleOffset(0, 10, "f8", "i2"), numcodecs.BZ2()),
+        *(numcodecs.Quantize(2, "f8"), numcodecs.Shuffle(), numcodecs.VLenUTF8()),
+        *(zarr.TransposeCodec(order=[1, 0]), zarr.VLenBytesCodec()),
+        pytest.importorskip("zarr.registry").get_codec_class("numcodecs.delta")(dtype="f8"),
+    ]
+    assert load_restricted_value(serialize(codecs)) == codecs
+    with pytest.raises(RestrictedValueError, match="Pickle"):
+        load_restricted_value(serialize(numcodecs.Pickle()))
+
+
 @pytest.mark.parametrize("name", list(build_unsafe_values(pathlib.Path())))
 def test_only_file_handles_are_omitted(name, tmp_path):
     value = build_unsafe_values(tmp_path / "marker")[name]

@@ -29,6 +29,11 @@ from caravel.serialization.restricted.reader_classes import (
     guard_class,
 )
 
+# Of numcodecs, and their wrappers in Zarr 3. `Pickle` is omitted, since it decodes by unpickling.
+_CODEC_NAMES = (
+    "Adler32 AsType BZ2 Base64 BitRound Blosc CRC32 CRC32C Categorize Delta FixedScaleOffset "
+    "Fletcher32 GZip JenkinsLookup3 LZ4 LZMA PackBits Quantize Shuffle VLenBytes VLenUTF8 Zlib Zstd"
+)
 _DATA_NAMES = {
     "_io": "BytesIO StringIO",
     "array": "array _array_reconstructor",
@@ -57,7 +62,7 @@ _DATA_NAMES = {
     "SingleBlockManager Timedelta Timestamp __nat_unpickle __pyx_unpickle_IntervalMixin "
     "__pyx_unpickle_NDArrayBacked _nat_unpickle _new_DatetimeIndex _new_Index _new_IntervalIndex "
     "_new_TimedeltaIndex _timedelta_unpickle _unpickle_block _unpickle_timestamp",
-    "PIL": "IFDRational Image",
+    "PIL": "IFDRational Image iTXt",
     "polars": "DataFrame Series",
     "pyarrow": "_reconstruct_record_batch _reconstruct_table binary chunked_array decimal128 "
     "decimal256 dictionary duration field large_list list_ map_ py_buffer scalar schema struct "
@@ -73,8 +78,9 @@ _DATA_NAMES = {
     "NumpyIndexingAdapter PandasExtensionArray PandasIndex PandasIndexingAdapter PandasMultiIndex "
     "PandasMultiIndexingAdapter Variable",
     # The `encoding` of a variable from a Zarr store has these.
-    "numcodecs": "Blosc GZip LZ4 Zlib Zstd",
-    "zarr": "BloscCodec BytesCodec Crc32cCodec GzipCodec VLenUTF8Codec ZstdCodec",
+    "numcodecs": _CODEC_NAMES,
+    "zarr": f"{_CODEC_NAMES} BloscCodec BytesCodec Crc32cCodec GzipCodec TransposeCodec "
+    "VLenBytesCodec VLenUTF8Codec ZstdCodec",
 }
 # So do the subclasses of these, if they are in the package of the key.
 _DATA_BASE_NAMES = {

@@ -23,13 +23,21 @@ from caravel.serialization.restricted.placeholders import (
 
 # By package, the attribute that has a handle. It is None in a value that came from no file.
 _HANDLE_NAMES = {"xarray": "_close", "rioxarray": "_manager"}
+_LAZY_DATA_REASON = (
+    "it has an xarray variable whose data is still in the owner's file; the owner can call load() "
+    "on each variable"
+)
 
 
 class _OmittedObject:
     """Stands for a refused global or call, and for the objects that are built from one."""
 
-    def __init__(self, parts: Any) -> None:
-        self.parts = [parts]
+    def __init__(self, reason: str, parts: Any) -> None:
+        self.reason, self.parts = reason, [parts]
+
+
+class _UnrelatedObjectError(RestrictedValueError):
+    """The value holds a refused object outside its file handles."""
 
 
 class _OmittingUnpickler(RestrictedUnpickler):
@@ -38,15 +46,16 @@ class _OmittingUnpickler(RestrictedUnpickler):
         self._omitted_objects: list[weakref.ref[_OmittedObject]] = []
         self._holders: list[object] = []
 
-    def _omit_object(self, parts: Any = None) -> _OmittedObject:
-        self._omitted_objects.append(weakref.ref(value := _OmittedObject(parts)))
+    def _omit_object(self, reason: str, parts: Any = None) -> _OmittedObject:
+        self._omitted_objects.append(weakref.ref(value := _OmittedObject(reason, parts)))
         return value
 
     def find_class(self, module_name: str, name: str) -> Any:
         try:
             return super().find_class(module_name, name)
-        except RestrictedValueError:
-            return self._omit_object()
+        except RestrictedValueError as error:
+            is_lazy = module_name == "xarray.core.indexing"
+            return self._omit_object(_LAZY_DATA_REASON if is_lazy else str(error))
 
     def call_function(self) -> None:
         self._call_or_omit(super().call_function)
@@ -58,12 +67,13 @@ class _OmittingUnpickler(RestrictedUnpickler):
         function, arguments = self.stack[-2:]
         arguments = arguments.items if isinstance(arguments, GuardedTuple) else arguments
         parts, stack_size = [function, *arguments], len(self.stack)
-        if _OmittedObject not in map(type, parts):
+        reason = next((item.reason for item in parts if type(item) is _OmittedObject), None)
+        if reason is None:
             try:
                 return handle_opcode()
-            except RestrictedValueError:
-                pass
-        self.stack[stack_size - 2 :] = [value := self._omit_object(parts)]
+            except RestrictedValueError as error:
+                reason = str(error)
+        self.stack[stack_size - 2 :] = [value := self._omit_object(reason, parts)]
         if arguments and type(arguments[0]) is _OmittedObject:  # The call may set its state.
             arguments[0].parts.append(value)
 
@@ -81,15 +91,18 @@ class _OmittingUnpickler(RestrictedUnpickler):
     def load(self) -> Any:
         """Each omitted object must be part of a handle, and of nothing else in the value."""
         value = super().load()
-        if self._remove_handles() == len(self._omitted_objects):
-            for table in self.memo, self._states, self._new_objects, self._memo_indices:
-                table.clear()
-            self._holders.clear()
-            if any(reference() for reference in self._omitted_objects):
-                gc.collect()  # An array and its accessor refer to each other.
-            if all(reference() is None for reference in self._omitted_objects):
-                return value
-        refuse_value("an object that is no part of a file handle")
+        removed_count = self._remove_handles()
+        for table in self.memo, self._states, self._new_objects, self._memo_indices:
+            table.clear()
+        self._holders.clear()
+        if any(reference() for reference in self._omitted_objects):
+            gc.collect()  # An array and its accessor refer to each other.
+        if reasons := [item.reason for x in self._omitted_objects if (item := x())]:
+            is_lazy = _LAZY_DATA_REASON in reasons
+            raise _UnrelatedObjectError(_LAZY_DATA_REASON if is_lazy else reasons[0])
+        if removed_count != len(self._omitted_objects):
+            refuse_value("an object that is no part of a file handle")
+        return value
 
     def _remove_handles(self) -> int:
         """Return the number of omitted objects in them. This also breaks their reference cycles."""
@@ -122,5 +135,7 @@ def load_without_file_handles(data: bytes | memoryview) -> Any:
     except RestrictedValueError as error:
         try:
             return load_restricted_value(data, unpickler_class=_OmittingUnpickler)
+        except _UnrelatedObjectError:  # `error` may name a part of a handle instead.
+            raise
         except Exception:
             raise error from None
