@@ -6,6 +6,7 @@ import os
 import pathlib
 import shutil
 import tempfile
+import weakref
 
 import pytest
 
@@ -38,6 +39,28 @@ class CyclicWorkspace(Workspace):
 class WorkspaceWithState(Workspace):
     def __getstate__(self):
         return {"name": self.name}
+
+
+class AliasedWorkspace(Workspace):
+    def close(self):
+        shutil.rmtree(self.name, ignore_errors=True)
+
+    __del__ = close
+
+
+class CyclicAliasedWorkspace(CyclicWorkspace, AliasedWorkspace):
+    pass
+
+
+class WorkspaceWithDefault(Workspace):
+    def __del__(self, delete_tree=shutil.rmtree):
+        from os.path import isdir
+
+        def delete_directory(path):
+            delete_tree(path, ignore_errors=True)
+
+        if isdir(os.path.join(*[self.name])):
+            delete_directory(self.name)
 
 
 class SlottedWorkspace:
@@ -93,7 +116,16 @@ def check_workspace(workspace, _previous=None):
 
 
 @pytest.mark.parametrize(
-    "cls", [Workspace, CyclicWorkspace, WorkspaceWithState, *SLOTTED_FACTORIES]
+    "cls",
+    [
+        Workspace,
+        CyclicWorkspace,
+        WorkspaceWithState,
+        AliasedWorkspace,
+        CyclicAliasedWorkspace,
+        WorkspaceWithDefault,
+        *SLOTTED_FACTORIES,
+    ],
 )
 def test_copy_of_an_argument_or_closure_deletes_nothing(run_graph, tmp_path, cls):
     workspace = cls(tmp_path)
@@ -106,7 +138,7 @@ def test_copy_of_an_argument_or_closure_deletes_nothing(run_graph, tmp_path, cls
     assert not os.path.exists(path)
 
 
-@pytest.mark.parametrize("factory", [Workspace, None, *SLOTTED_FACTORIES])
+@pytest.mark.parametrize("factory", [Workspace, AliasedWorkspace, None, *SLOTTED_FACTORIES])
 def test_returned_object_keeps_its_files(run_graph, tmp_path, factory):
     @caravel.task(retries=0)
     def create_workspace():
@@ -136,6 +168,63 @@ class LoggingWorkspace(Workspace):
 def test_copy_that_writes_deletes_nothing(tmp_path):
     workspace = LoggingWorkspace(tmp_path)
     assert caravel.run_sequential(check_workspace.bind(workspace, check_workspace.bind(workspace)))
+
+
+@pytest.mark.parametrize("function", [AliasedWorkspace.close, lambda item: item.close()])
+def test_explicit_call_of_an_aliased_finalizer_deletes(run_graph, tmp_path, function):
+    workspace = AliasedWorkspace(tmp_path)
+    run_graph(caravel.task(function).bind(workspace))
+    assert not os.path.exists(workspace.name)
+
+
+@pytest.mark.xfail(strict=True, reason="N602: a call in the user's code drops the copy")
+def test_dropped_copy_with_an_aliased_finalizer_deletes_nothing(tmp_path):
+    workspace = AliasedWorkspace(tmp_path)
+    caravel.run_sequential(caravel.task(lambda items: items.clear()).bind([workspace]))
+    assert os.path.isdir(workspace.name)
+
+
+WRITERS = [shutil.copyfile]
+
+
+def publish_by_default(path, _writers, write=shutil.copyfile):
+    write(path, f"{path}.final")
+    os.remove(path)
+
+
+def publish_by_argument(path, writers):
+    for write in writers:
+        write(path, f"{path}.final")
+    os.remove(path)
+
+
+def publish_by_item(path, writers):
+    writers[0](path, f"{path}.final")
+    os.remove(path)
+
+
+def publish_by_global_item(path, _writers):
+    WRITERS[0](path, f"{path}.final")
+    os.remove(path)
+
+
+class Report:
+    pass
+
+
+@pytest.mark.parametrize(
+    "publish", [publish_by_default, publish_by_argument, publish_by_item, publish_by_global_item]
+)
+def test_finalizer_with_an_indirect_writer_runs(tmp_path, publish):
+    @caravel.task
+    def create_report():
+        (tmp_path / "report").write_text("data")
+        weakref.finalize(report := Report(), publish, tmp_path / "report", WRITERS)
+        return report
+
+    caravel.run_sequential(create_report.bind())
+    gc.collect()
+    assert (tmp_path / "report.final").read_text() == "data"
 
 
 class Spool:

@@ -5,6 +5,7 @@ only its deletions, unless it may also write. Stored pickles call `create_copy` 
 """
 
 import collections
+import contextlib
 import copyreg
 import dis
 import errno
@@ -23,7 +24,7 @@ from typing import Any, TypeVar, cast
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.context.user_code import is_user_file, iterate_frames
+from caravel.serialization.context.user_code import get_frame_package, is_user_file, iterate_frames
 from caravel.serialization.instances import has_plain_instances
 from caravel.serialization.task_state.live_state import active
 
@@ -42,6 +43,7 @@ _NON_WRITING_NAME = re.compile(
     r"|getattr|hasattr|isinstance|super|type|str|repr|len|list|sorted|reversed|range|format"
     r"|(starts|ends)with|get|items|keys|values|pop|clear|discard|\w*(Error|Exception|Warning)"
 )
+_DROPPING_OPERATION = re.compile(r"POP_TOP|(STORE|DELETE)_(FAST\w*|NAME|GLOBAL|DEREF)")
 _EVENTS = _DELETION_EVENTS | {"tempfile.mkstemp", "tempfile.mkdtemp"}
 
 
@@ -55,11 +57,13 @@ class _DeletionGuard:
         self._temporary_paths = collections.OrderedDict[str, int]()
         # A collection clears weak references before it calls finalizers.
         self._collected_ids: list[int] | None = None
+        self._finalizer_names = {"__del__"}  # Of their code, which differs for `__del__ = close`.
         gc.callbacks.append(self._handle_collection)
         sys.addaudithook(self._audit_event)
 
     def add_object(self, value: object, sequence_number: float, paths: Iterable[Any]) -> None:
         """Only an object without weak references needs the `paths` of its state."""
+        self._finalizer_names.add(cast(Any, type(value)).__del__.__code__.co_name)
         if type(value).__weakrefoffset__:
             reference = weakref.ref(value, functools.partial(self._remove_object, id(value)))
             self._objects[id(value)] = sequence_number, reference
@@ -102,8 +106,10 @@ class _DeletionGuard:
 
     def _check_deletion(self, path: Any, directory_descriptor: int) -> None:
         for frame in iterate_frames(sys._getframe(1)):
-            if (code := frame.f_code).co_name == "__del__" and code.co_argcount:
+            if (code := frame.f_code).co_name in self._finalizer_names and code.co_argcount:
                 owner = frame.f_locals.get(code.co_varnames[0])
+                if code.co_name != "__del__" and not _is_finalizing(frame, owner):
+                    continue
                 directory = f"/proc/self/fd/{directory_descriptor}" * (directory_descriptor >= 0)
                 full_path = os.path.join(directory, os.fsdecode(path))
                 entry = self._objects.get(id(owner)) or self._find_slotted_entry(owner, full_path)
@@ -130,6 +136,18 @@ class _DeletionGuard:
 
 
 _get_guard = functools.cache(_DeletionGuard)  # An audit hook cannot be removed, and has a cost.
+
+
+def _is_finalizing(frame: types.FrameType, owner: Any) -> bool:
+    """Whether the interpreter has certainly called a method that `__del__` is an alias of."""
+    if frame.f_code is not getattr(getattr(type(owner), "__del__", None), "__code__", None):
+        return False
+    if (caller := frame.f_back) is None or gc.is_finalized(owner):
+        return gc.is_finalized(owner)
+    operation = dis.opname[caller.f_code.co_code[caller.f_lasti]]
+    if get_frame_package(caller) == "caravel":  # It calls users' functions with `*args`.
+        return operation != "CALL_FUNCTION_EX"
+    return _DROPPING_OPERATION.fullmatch(operation) is not None
 
 
 def _resolve_parent(path: Any) -> str:
@@ -223,7 +241,7 @@ def _list_calls(function: Any, cls: type) -> list[str]:
         if type(item) is not types.FunctionType:
             continue
         scope = cast(Any, item).__builtins__ | item.__globals__
-        for name, value in _iterate_callees(item.__code__, scope):
+        for name, value in _iterate_callees(item.__code__, scope, _get_bound_values(item)):
             values = [value] if value is not None else [vars(x).get(name) for x in cls.__mro__]
             callees = [getattr(x, "__func__", x) for x in values if _is_user_function(x)]
             functions += [x for x in callees if x not in functions]
@@ -232,13 +250,37 @@ def _list_calls(function: Any, cls: type) -> list[str]:
     return names
 
 
-def _iterate_callees(code: types.CodeType, scope: dict[str, Any]) -> Iterator[tuple[str, Any]]:
-    """Yield each callable global or attribute of a module, and with None each called method."""
+def _get_bound_values(function: types.FunctionType) -> dict[str, Any]:
+    """Return the values of the function's defaults and closure variables, by name."""
+    code = function.__code__
+    parameters = code.co_varnames[: code.co_argcount]
+    values = dict(zip(reversed(parameters), reversed(function.__defaults__ or ()), strict=False))
+    for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):  # The cell is empty.
+            values[name] = cell.cell_contents
+    return values | (function.__kwdefaults__ or {})
+
+
+def _iterate_callees(
+    code: types.CodeType, scope: dict[str, Any], bound_values: dict[str, Any]
+) -> Iterator[tuple[str, Any]]:
+    """Yield the name of each callee and callable global, with its value if that is known."""
+    pairs = list(itertools.pairwise(dis.get_instructions(code)))
+    # A call of anything but a method pushes a NULL, which has the position of the callee.
+    positions = {
+        item.positions
+        for item, next_item in pairs
+        if item.opname == "PUSH_NULL" and next_item.opname != "CALL_FUNCTION_EX"
+    }
+    nested_names = {item.co_name for item in code.co_consts if type(item) is types.CodeType}
     value: Any = None
-    for item in dis.get_instructions(code):
+    for item, next_item in pairs:
         module, value = value, None
         if item.opname == "LOAD_GLOBAL":
             value = scope.get(item.argval)
+            # Up to Python 3.12, the callee may also be an item or attribute of this global.
+            if "NULL" in item.argrepr and not (callable(value) or type(value) is types.ModuleType):
+                yield next_item.argval if next_item.opname == "LOAD_ATTR" else "", None
         elif item.opname in ("LOAD_ATTR", "LOAD_METHOD") and type(module) is types.ModuleType:
             if item.argval not in vars(module):  # The module's `__getattr__` provides it.
                 yield item.argval, None
@@ -248,9 +290,17 @@ def _iterate_callees(code: types.CodeType, scope: dict[str, Any]) -> Iterator[tu
         ):
             yield item.argval, None
         elif type(item.argval) is types.CodeType:
-            yield from _iterate_callees(item.argval, scope)
+            yield from _iterate_callees(item.argval, scope, bound_values)
         if callable(value):
             yield item.argval, value
+            positions.discard(item.positions)
+        elif item.positions in positions and item.opname.startswith("LOAD_"):
+            callee = None if item.opname == "LOAD_ATTR" else bound_values.get(item.argval)
+            if item.argval not in nested_names:
+                yield getattr(callee, "__name__", str(item.argval)), callee
+            positions.discard(item.positions)
+    if positions:  # Such as the callee of `hooks[0]()`.
+        yield "", None
 
 
 def guard_copy(value: _T, paths: Iterable[Any] = ()) -> _T:

@@ -1,4 +1,3 @@
-# known-issue: N602
 # marks: slow
 """With `__del__ = close`, a task's copy deletes the files of the client's object.
 

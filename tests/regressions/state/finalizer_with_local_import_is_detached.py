@@ -1,4 +1,3 @@
-# known-issue: N605
 # marks: slow
 """A `weakref.finalize` never publishes its file if it imports its writer inside the function.
 
