@@ -15,6 +15,7 @@ from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.limits import MIB
 from caravel.store.probe import probe_replica
 from tests.blob_shard import query_table
+from tests.live_files import glob_paths
 from tests.support import list_live_processes, wait_until
 
 SMALL_COUNTS = range(1, 41)
@@ -48,7 +49,7 @@ def list_replicas(cluster):
 
 
 def list_blob_files(replica):
-    return list(Path(replica.directory).glob("blobs/v1/??/*"))
+    return glob_paths(replica.directory, "blobs/v1/??/*")
 
 
 def wait_until_replicated(replica):

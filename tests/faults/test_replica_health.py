@@ -22,6 +22,7 @@ from tests.faults.test_blob_cluster import (
     list_blob_files,
     list_replicas,
 )
+from tests.live_files import glob_paths, read_files
 from tests.support import wait_until
 
 FILE_COUNT = 6
@@ -52,8 +53,8 @@ def wait_until_healthy(cluster):
 
 
 def count_intact_files(replica):
-    paths = list_blob_files(replica)
-    return sum(is_blob_intact(bytes.fromhex(path.name), path.read_bytes()) for path in paths)
+    files = read_files(list_blob_files(replica))
+    return sum(is_blob_intact(bytes.fromhex(path.name), data) for path, data in files.items())
 
 
 def remove_directory(directory):
@@ -130,7 +131,7 @@ def test_replica_whose_files_are_deleted_while_it_runs_is_healthy_only_after_a_r
     wait_until(lambda: list(directory.glob("[0-9]*")))
 
     def is_snapshot_loss_reported():
-        for path in directory.glob("[0-9]*/state.msgpack"):
+        for path in glob_paths(directory, "[0-9]*/state.msgpack"):
             path.unlink(missing_ok=True)
         return "state.msgpack" in get_health_problem(scenario, name)
 

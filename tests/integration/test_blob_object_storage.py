@@ -22,6 +22,7 @@ from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.object_storage import ObjectWriter, open_bucket
 from caravel.transport.credentials import issue_credentials
 from tests.blob_shard import RUN_ID, generate_blob, open_blob_shard, run_in_event_loop
+from tests.live_files import read_files
 from tests.s3_proxy import open_proxy
 from tests.s3_server import S3Server
 from tests.support import find_paths, wait_until, wait_until_async
@@ -186,8 +187,8 @@ def test_run_completes_only_after_an_outage_ends(tmp_path, s3_server):
         assert stalled_run.result(timeout=120) == b"x" * (6 * MIB)
         assert early_run.result(timeout=120) == literal * 7
 
-        for path in filter(lambda path: path.is_file(), find_paths(tmp_path, "*")):
-            assert s3_server.secret.encode() not in path.read_bytes()
+        for data in read_files(find_paths(tmp_path, "*")).values():
+            assert s3_server.secret.encode() not in data
         for node in cluster.list_nodes():
             assert s3_server.secret not in str(psutil.Process(node.pid).environ())
 

@@ -35,6 +35,7 @@ from tests.blob_shard import (
     query_table,
     run_in_event_loop,
 )
+from tests.live_files import glob_paths
 from tests.support import wait_until_async
 
 LARGE_SIZE = 20 * BLOB_CHUNK_SIZE + 7
@@ -119,7 +120,7 @@ async def test_paused_replica_blocks_no_transfer_and_keeps_no_buffer(tmp_path, p
         assert shard.commit_blobs([blob_id], receipts)
         assert await shard.read_blob(blob_id) == data
         await wait_until_async(lambda: shard.count_copies(blob_id) == 3)
-        await wait_until_async(lambda: not list(tmp_path.glob("*/v1/partial/*")))
+        await wait_until_async(lambda: not glob_paths(tmp_path, "*/v1/partial/*"))
 
 
 @run_in_event_loop
@@ -217,7 +218,7 @@ async def test_lagging_replica_restores_a_copy_that_its_late_sweep_deleted(tmp_p
         await wait_until_async(lambda: shard.count_copies(blob_id) == 1)
         entry_count = len(shard.log)
         await shard.save_blobs({blob_id: data})
-        await wait_until_async(lambda: not list(tmp_path.glob("*/v1/partial/*")))
+        await wait_until_async(lambda: not glob_paths(tmp_path, "*/v1/partial/*"))
         replica.apply_log(entry_count)
         await replica.service.wait_until_complete()
         assert shard.count_copies(blob_id) >= 2

@@ -18,6 +18,7 @@ from caravel.store.blobs.server import BlobServer
 from caravel.transport.addresses import split_address
 from tests.blob_shard import TIMEOUT_S, generate_blob, open_blob_shard, run_in_event_loop
 from tests.integration.test_blob_service import block_method
+from tests.live_files import glob_paths
 from tests.support import wait_until_async
 
 
@@ -175,4 +176,4 @@ async def test_cancelled_upload_leaves_no_file_and_no_grant(tmp_path, monkeypatc
         await wait_until_async(
             lambda: not any(item._flows or item._unwritten_size for item in schedulers)
         )
-        await wait_until_async(lambda: not list(tmp_path.glob("*/v1/partial/*")))
+        await wait_until_async(lambda: not glob_paths(tmp_path, "*/v1/partial/*"))

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 import caravel
+from tests.live_files import glob_paths, read_files
 
 SECRET = "hunter2-hunter2"
 SCRIPT_PREFIX = """
@@ -97,8 +98,8 @@ def test_dotenv_variable_is_sent_only_if_named_or_read_by_a_used_package(
     """)
     assert values == ["4", "wet", "strict"]
     assert "'COLUMNS' is private" in library_error
-    paths = filter(Path.is_file, Path(single_slot_cluster.cluster_file).parent.rglob("*"))
-    for content in map(Path.read_bytes, paths):
+    paths = glob_paths(Path(single_slot_cluster.cluster_file).parent, "**/*")
+    for content in read_files(paths).values():
         assert not any(secret.encode() in content for secret in secrets.values())
 
 

@@ -12,7 +12,7 @@ PREAMBLE = """
 import contextlib, os, pathlib, stat, subprocess, sys
 import caravel
 from caravel.cluster import task_isolation
-from tests.support import wait_until
+from tests.support import find_paths, wait_until
 
 directory = pathlib.Path(sys.argv[1])
 
@@ -112,7 +112,8 @@ def test_second_mount_of_a_hidden_path_is_hidden(
             if {is_mounted_later}:
                 assert run_task(cluster, abs, -1) == 1
                 mount_again()
-            paths = [project / "tile", *alias.rglob("wal.0"), *alias.rglob("cluster.toml")]
+            paths = [project / "tile", *find_paths(alias, "wal.0")]
+            paths += find_paths(alias, "cluster.toml")
             assert len(paths) > 1
             wait_until(lambda: run_task(cluster, read_files, paths) == ["pixels"], 30)
     """)

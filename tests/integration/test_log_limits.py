@@ -4,6 +4,7 @@ import pytest
 
 import caravel
 from caravel.protocol.limits import MAX_RUN_LOG_SIZE, MAX_TASK_LOG_SIZE
+from tests.live_files import glob_paths, read_files
 
 # Together they print four times the limit.
 TASK_COUNT = 4 * MAX_RUN_LOG_SIZE // MAX_TASK_LOG_SIZE
@@ -28,8 +29,8 @@ def test_output_beyond_the_limit_reaches_no_disk(cluster, client):
     assert abs(len("".join(texts).encode()) - MAX_RUN_LOG_SIZE) < 2 * MAX_TASK_LOG_SIZE
     assert "later output exceeds max_run_log_size" in texts[-1]
     (replica,) = [node for node in cluster.list_nodes() if node.role == "store"]
-    wal_paths = [path for path in replica.directory.rglob("*wal*") if path.is_file()]
-    stored_size = sum(3 * path.read_bytes().count("€".encode()) for path in wal_paths)
+    wal_files = read_files(glob_paths(replica.directory, "**/*wal*"))
+    stored_size = sum(3 * data.count("€".encode()) for data in wal_files.values())
     assert 0 < stored_size < 2 * MAX_RUN_LOG_SIZE
 
 

@@ -17,6 +17,7 @@ from caravel.transport.flow_control import link_budget
 from caravel.worker.data import file_download, sender, sources, wire
 from caravel.worker.data.buffers import Buffer
 from tests.data_support import RUN_ID, build_key, read_object, run_in_event_loop, start_nodes
+from tests.live_files import glob_paths
 from tests.support import wait_until_async
 
 SIZES = [600, 65_519, 65_520, 64 * KIB, 64 * KIB + 1, 300 * KIB, MIB + 7, 20 * MIB + 1]
@@ -72,7 +73,7 @@ async def test_objects_of_every_size_arrive_and_are_released(tmp_path, uses_tls,
         await wait_until_async(
             lambda: holder.store.memory.used_size + reader.store.memory.used_size == 0
         )
-        await wait_until_async(lambda: not list(tmp_path.glob("*/spill/*")))
+        await wait_until_async(lambda: not glob_paths(tmp_path, "*/spill/*"))
 
 
 @run_in_event_loop

@@ -14,6 +14,7 @@ import dask.array as da
 import numpy as np
 import xarray as xr
 import zarr
+from _live_files import glob_paths
 from dask import delayed
 
 import caravel
@@ -54,7 +55,7 @@ FORMS = read_group, read_comprehension, read_delayed_dataset
 def kill_worker_during_writes(cluster, chunk_directory, is_finished):
     worker_name = next(node.name for node in cluster.list_nodes() if node.role == "worker")
     while not is_finished.wait(0.01):
-        if len(list(chunk_directory.glob("*/0"))) > CHUNK_COUNT // 3:
+        if len(glob_paths(chunk_directory, "*/0")) > CHUNK_COUNT // 3:
             return cluster.restart_node(worker_name)  # SIGKILL, and a new start.
 
 

@@ -11,6 +11,7 @@ from pathlib import Path
 import dask
 import dask.dataframe as dd
 import pandas as pd
+from _live_files import glob_paths
 
 import caravel
 
@@ -34,7 +35,7 @@ def main():
         actual = {
             "run_count": len(client.list_runs()),
             "row_count": len(csv_path.read_text().splitlines()),
-            "marker_count": len(list(Path(directory).rglob(".caravel-*"))),
+            "marker_count": len(glob_paths(directory, "**/.caravel-*")),
         }
     expected = {"run_count": 2, "row_count": ROW_COUNT, "marker_count": 0}
     print(f"expected {expected}, got {actual}")

@@ -15,6 +15,7 @@ import dask
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
+from _live_files import glob_paths, stat_files
 
 import caravel
 
@@ -35,8 +36,8 @@ def compute_pixel_means(table):
 def kill_worker_during_writes(cluster, directory, start_time_ns, is_finished):
     worker_name = next(node.name for node in cluster.list_nodes() if node.role == "worker")
     while not is_finished.wait(0.01):
-        times = [path.stat().st_mtime_ns for path in directory.glob("*.parquet")]
-        if sum(item > start_time_ns for item in times) > PARTITION_COUNT // 4:
+        statuses = stat_files(glob_paths(directory, "*.parquet")).values()
+        if sum(status.st_mtime_ns > start_time_ns for status in statuses) > PARTITION_COUNT // 4:
             return cluster.restart_node(worker_name)  # SIGKILL, and a new start.
 
 

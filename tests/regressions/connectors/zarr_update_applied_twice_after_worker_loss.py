@@ -14,6 +14,7 @@ from pathlib import Path
 import dask
 import numpy as np
 import xarray as xr
+from _live_files import glob_paths, stat_files
 
 import caravel
 
@@ -24,9 +25,8 @@ CHUNK_COUNT = 120
 def kill_worker_during_writes(cluster, chunk_directory, start_time_ns, is_finished):
     worker_name = next(node.name for node in cluster.list_nodes() if node.role == "worker")
     while not is_finished.wait(0.02):
-        written_count = 0
-        for path in chunk_directory.glob("*/0"):
-            written_count += path.stat().st_mtime_ns > start_time_ns
+        statuses = stat_files(glob_paths(chunk_directory, "*/0")).values()
+        written_count = sum(status.st_mtime_ns > start_time_ns for status in statuses)
         if written_count > CHUNK_COUNT // 3:
             return cluster.restart_node(worker_name)  # SIGKILL, and a new start.
 

@@ -11,6 +11,8 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
+from _live_files import glob_paths
+
 import caravel
 from caravel.cluster.provisioning import remove_cluster_directory
 
@@ -72,7 +74,7 @@ def list_dead_nodes(cluster):
 def list_logged_tracebacks(cluster):
     """Return the node log's name and the text of each record that has a traceback."""
     tracebacks = []
-    for path in sorted(cluster.directory.rglob("*.log")):
+    for path in glob_paths(cluster.directory, "**/*.log"):
         for line in path.read_text(errors="replace").splitlines():
             if "Traceback" in line:
                 with contextlib.suppress(ValueError):

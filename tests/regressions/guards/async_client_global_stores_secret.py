@@ -8,6 +8,7 @@ import base64
 import tomllib
 
 from _cluster import IS_CONTROL, report_outcome, start_cluster
+from _live_files import glob_paths, read_files
 
 import caravel
 
@@ -31,8 +32,8 @@ def main():
         secret = base64.b64decode(config["credentials"]["secret"])
         names = [
             str(path.relative_to(cluster.directory))
-            for path in sorted(cluster.directory.glob("store-*/**/*"))
-            if path.is_file() and secret in path.read_bytes()
+            for path, data in read_files(glob_paths(cluster.directory, "store-*/**/*")).items()
+            if secret in data
         ]
     report_outcome("no replica file has the cluster secret", names or "none has it", not names)
 

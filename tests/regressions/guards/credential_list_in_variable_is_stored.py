@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 from _cluster import IS_CONTROL, report_outcome, start_cluster
+from _live_files import glob_paths, read_files
 
 SUBMIT_SOURCE = """
 import dask, fsspec
@@ -29,8 +30,8 @@ def main():
         script.write_text(SUBMIT_SOURCE)
         environment = {**os.environ, **variables, "CARAVEL_CLUSTER": str(cluster.cluster_file)}
         subprocess.run([sys.executable, script], env=environment, cwd=directory, check=True)
-        paths = [path for path in cluster.directory.glob("store-0-0/**/*") if path.is_file()]
-        data = b"".join(path.read_bytes() for path in paths)
+        paths = glob_paths(cluster.directory, "store-0-0/**/*")
+        data = b"".join(read_files(paths).values())
     stored_names = [name for name, text in passwords.items() if text.encode() in data]
     report_outcome("no password on a replica's disk", stored_names or "none", not stored_names)
 

@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 from _cluster import report_outcome
+from _live_files import glob_paths, read_files
 
 import caravel
 
@@ -29,11 +30,7 @@ with caravel.LocalCluster(1, 1, directory=sys.argv[1]) as cluster, cluster.conne
 
 def list_files_with_passwords(directory, passwords):
     names = set()
-    for path in directory.glob("store-*/**/*"):
-        try:
-            data = path.read_bytes()
-        except OSError:  # A directory, or a file that a replica has removed.
-            continue
+    for path, data in read_files(glob_paths(directory, "store-*/**/*")).items():
         if any(password.encode() in data for password in passwords):
             names.add(str(path.relative_to(directory)))
     return sorted(names)

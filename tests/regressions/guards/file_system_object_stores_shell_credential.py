@@ -13,6 +13,7 @@ import sys
 import threading
 
 from _cluster import IS_CONTROL, report_outcome, start_cluster
+from _live_files import glob_paths, read_files
 
 CONTENT = b"area\n1\n2\n"
 SOURCES = {
@@ -63,8 +64,8 @@ def main():
         }
         command = [sys.executable, "submit.py", str(server.server_port)]
         subprocess.run(command, env=environment, cwd=directory, check=True)
-        paths = [path for path in cluster.directory.glob("store-*/**/*") if path.is_file()]
-        names = sorted({path.name for path in paths if password.encode() in path.read_bytes()})
+        files = read_files(glob_paths(cluster.directory, "store-*/**/*"))
+        names = sorted({path.name for path, data in files.items() if password.encode() in data})
     report_outcome("FSSPEC_WEBHDFS_PASSWORD on no replica's disk", names or "none", not names)
 
 

@@ -13,6 +13,7 @@ import tomllib
 from pathlib import Path
 
 from _cluster import IS_CONTROL, issue_user_file, report_outcome, start_cluster
+from _live_files import glob_paths, read_files
 
 import caravel
 
@@ -65,8 +66,8 @@ def main():
         secret = tomllib.loads(cluster.cluster_file.read_text())["credentials"]["secret"]
         exposures = [
             str(path.relative_to(cluster.directory))
-            for path in sorted(cluster.directory.glob("store-*/**/*"))
-            if path.is_file() and secret.encode() in path.read_bytes()
+            for path, data in read_files(glob_paths(cluster.directory, "store-*/**/*")).items()
+            if secret.encode() in data
         ]
         texts = bob.submit(read_toml_files.bind(str(directory))).result(timeout=60)
         if any(secret in text for text in texts.values()):

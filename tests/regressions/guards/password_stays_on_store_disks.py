@@ -5,23 +5,19 @@
 With --control the variable is not sent.
 """
 
-import contextlib
 import os
 import sys
 import time
 
 from _cluster import IS_CONTROL, report_outcome, start_cluster
+from _live_files import glob_paths, read_files
 
 import caravel
 
 
 def list_file_names(directory, password):
-    names = set()
-    for path in directory.glob("store-*/**/*"):
-        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-            if password.encode() in path.read_bytes():
-                names.add(path.name)
-    return names
+    files = read_files(glob_paths(directory, "store-*/**/*"))
+    return {path.name for path, data in files.items() if password.encode() in data}
 
 
 def main():

@@ -9,6 +9,7 @@ import sys
 import zlib
 
 from _cluster import IS_CONTROL, report_outcome, start_cluster
+from _live_files import glob_paths, read_files
 
 import caravel
 
@@ -34,8 +35,8 @@ def main():
             got = "refused"
         else:
             source = zlib.compress(path.read_bytes())
-            paths = [item for item in cluster.directory.glob("store-0-0/**/*") if item.is_file()]
-            got = f"accepted, and stored in {[x.name for x in paths if source in x.read_bytes()]}"
+            files = read_files(glob_paths(cluster.directory, "store-0-0/**/*"))
+            got = f"accepted, and stored in {[x.name for x in files if source in files[x]]}"
     report_outcome("refused", got, got == "refused")
 
 

@@ -9,6 +9,7 @@ import time
 
 import numpy as np
 from _common import IS_CONTROL, MIB, report_outcome, start_cluster
+from _live_files import glob_paths, sum_file_sizes
 
 import caravel
 
@@ -35,8 +36,8 @@ def main():
             failed_run.delete()
         assert run.result(60) == 45
         time.sleep(8)
-        paths = (directory.parent / "cluster/store-0-0/blobs/v1").glob("??/*")
-        stored_mib = sum(path.stat().st_size for path in paths) // MIB
+        paths = glob_paths(directory.parent, "cluster/store-0-0/blobs/v1/??/*")
+        stored_mib = sum_file_sizes(paths) // MIB
     return report_outcome("stored_mib=0", f"{stored_mib=}")
 
 

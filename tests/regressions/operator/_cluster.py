@@ -15,6 +15,7 @@ import tomllib
 from pathlib import Path
 
 import msgspec
+from _live_files import glob_paths
 
 PORT_RANGE = range(27000, 28000)  # Above the ports of `LocalCluster`.
 IS_CONTROL = "--control" in sys.argv
@@ -52,7 +53,7 @@ class Cluster:
     def __exit__(self, *exception_info):
         for name in list(self.processes):
             self.stop_process(name, signal.SIGKILL)
-        for path in self.root.rglob("cluster.toml"):
+        for path in glob_paths(self.root, "**/cluster.toml"):
             with contextlib.suppress(OSError, KeyError, tomllib.TOMLDecodeError):
                 self.cluster_ids.add(read_config(path)["cluster_id"])
         time.sleep(1)

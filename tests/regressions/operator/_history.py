@@ -3,6 +3,7 @@
 import os
 
 from _cluster import wait_until
+from _live_files import glob_paths
 
 import caravel
 
@@ -13,7 +14,7 @@ def wait_for_snapshots(client, machines):
         client.submit([caravel.task(os.urandom).bind(3600) for _ in range(1000)]).result(60)
     for machine in machines:
         directory = machine.replica_directory / "snapshots"
-        wait_until(lambda: any(directory.glob("[0-9]*/*")), 30, "a snapshot")
+        wait_until(lambda: glob_paths(directory, "[0-9]*/*"), 30, "a snapshot")
 
 
 def complete_runs(client, run_count):

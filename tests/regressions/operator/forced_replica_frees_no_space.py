@@ -10,6 +10,7 @@ import sys
 import time
 
 from _cluster import IS_CONTROL, Cluster, report_outcome
+from _live_files import glob_paths
 from _machines import start_machines
 
 import caravel
@@ -22,7 +23,7 @@ def delete_new_run(client, size):
 
 
 def count_blobs(machine):
-    return len(list(machine.replica_directory.glob("blobs/v1/??/*")))
+    return len(glob_paths(machine.replica_directory, "blobs/v1/??/*"))
 
 
 def main():

@@ -7,6 +7,7 @@ file. `--control` truncates through a descriptor, whose close the replica notice
 import os
 import time
 
+from _live_files import glob_paths, sum_file_sizes
 from _support import IS_CONTROL, describe_shards, exit_with_verdict, get_follower, start_cluster
 
 import caravel
@@ -32,7 +33,7 @@ def main():
                 os.truncate(path, 0)
         time.sleep(10)
         print(shard_text := describe_shards(cluster))
-        table_size = sum(path.stat().st_size for path in blob_directory.glob("small.sqlite*"))
+        table_size = sum_file_sizes(glob_paths(blob_directory, "small.sqlite*"))
     has_blobs = table_size >= OUTPUT_COUNT * OUTPUT_SIZE
     print(f"{table_size=}")
     outcome = "unverified or repaired"

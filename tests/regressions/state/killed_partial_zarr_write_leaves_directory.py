@@ -14,16 +14,14 @@ import time
 import dask.array as da
 import psutil
 import zarr
+from _live_files import glob_paths
 from _support import IS_CONTROL, exit_with_comparison
 
 import caravel
 
 
 def list_staged_paths(path):
-    try:
-        return [item.name for item in path.glob("c/0/.caravel-*/*")]
-    except FileNotFoundError:
-        return []
+    return [item.name for item in glob_paths(path, "c/0/.caravel-*/*")]
 
 
 def kill_process_tree(process):

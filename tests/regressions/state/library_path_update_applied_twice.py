@@ -14,6 +14,7 @@ import time
 import dask
 import dask.dataframe as dd
 import pandas as pd
+from _live_files import stat_files
 from _support import IS_CONTROL, describe_outcome, exit_with_comparison
 
 import caravel
@@ -23,7 +24,7 @@ FILE_COUNT, ROW_COUNT, ROUND_COUNT = 60, 20_000, 3
 
 def kill_workers(cluster, paths, start_time_ns, is_finished):
     while not is_finished.wait(0.01):
-        if sum(path.stat().st_mtime_ns > start_time_ns for path in paths) > 8:
+        if sum(item.st_mtime_ns > start_time_ns for item in stat_files(paths).values()) > 8:
             for node in cluster.list_nodes():
                 if node.role == "worker":
                     cluster.restart_node(node.name)

@@ -27,6 +27,7 @@ from _cluster import (
     report_outcome,
     stop_node,
 )
+from _live_files import glob_paths
 
 import caravel
 
@@ -74,7 +75,7 @@ def wait_for_catch_up(cluster, follower):
     """Return whether the follower became healthy, and how many histories it received."""
     deadline, staging_names = time.monotonic() + CATCH_UP_TIMEOUT_S, set()
     while time.monotonic() < deadline:
-        paths = follower.directory.glob("snapshots/staging-*/history.sqlite")
+        paths = glob_paths(follower.directory, "snapshots/staging-*/history.sqlite")
         staging_names.update(path.parent.name for path in paths)
         report = describe_shards(cluster)
         if "unverified" not in report and "down" not in report:

@@ -7,6 +7,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+from _live_files import glob_paths
+
 MIB = 2**20
 
 
@@ -49,4 +51,4 @@ def freeze_disk(disk):
 
 
 def count_spill_files(disk):
-    return len(list(disk.glob("*/spill/*")))
+    return len(glob_paths(disk, "*/spill/*"))
