@@ -43,4 +43,32 @@ Each failed once in a whole run on a busy machine.
 | The history checker, `test_imported_outputs_survive_deletion_and_kills` | `Path.rglob` raised when a replica removed a directory. | `find_paths` uses `os.walk`, also in three other test files. |
 | `test_close_leaves_nothing_even_with_stopped_nodes` | A listed process ended before its `SIGSTOP`. | Such a process is skipped. The task's daemon must still exist. |
 | N91's expected failure | Its thread's event was never seen as set. The cause is unconfirmed; N91 itself may show the caller a copy. | The threads signal through files. |
-| N171's expected failure | It passed. By reading, a run that takes over 10 s has a mean below the test's limit. | The mark is not strict. The limit is unchanged. |
+| N171's expected failure | It passed. By reading, a run that takes over 10 s has a mean below the test's limit. | At first a mark that was not strict; see the review below. |
+| `damaged_index_deletes_only_history.py` | Its cleanup called `rglob` after it had killed the supervisor, whose replica was still starting and removed `blobs/v1/partial`. All operator scripts share that cleanup. | `tests/live_files.py`, as below |
+
+### Files of running nodes
+
+On Python 3.11 any `Path.glob` raises if a directory that it has matched disappears, and on all versions a listed file can disappear before
+it is read. We read each recursive scan, copy and removal in `tests/`. Those that can meet a running process now use `tests/live_files.py`,
+which skips only what no longer exists. No assertion changed, also in `test_replica_health.py` and `test_blob_cluster.py`. The copies and
+removals follow a node's exit or ignore errors. In `src/`, such scans read a private staging directory or handle `OSError`.
+
+### Review
+
+A model that had not written the changes above reviewed them.
+
+| Change | Verdict |
+|---|---|
+| `find_paths` in the checker and two fault tests | As strict. The checker already used `os.walk`; a matching directory would now be an error. The other two find the same paths. |
+| `test_close_leaves_nothing_even_with_stopped_nodes` | As strict: each listed process must still be gone after `close`. |
+| N91 | Its wait for the thread had lost its `assert`, so after a fix it could have passed without a task. Restored. |
+| N171 | The mark is strict again. Carol's second task cannot start until the wait has ended, so the report must name only Bob, at any speed. Before, she could have 0.1 slots. |
+
+### Strict expected failures that depended on timing
+
+These were found by reading, and had not failed.
+
+| Test | Hazard | Change |
+|---|---|---|
+| K20 | It would pass if no second executor started within 4 s. | The first task holds its lock until another has entered, for up to 30 s. |
+| K42 | It would pass if one worker finished all tasks while the other started its executor. | The tasks wait for a second executor, for up to 30 s. |

@@ -83,28 +83,32 @@ def test_failed_attempts_count_as_slot_time(cluster):
         assert run.list_tasks()[0].last_error == "ValueError: no valid pixels"
 
 
-# Not strict: on a busy machine the run takes so long that its mean falls below the limit.
 DELETED_RUN_MARK = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="N171: a deleted run keeps only its mean"
+    strict=True, raises=AssertionError, reason="N171: a deleted run keeps only its mean"
 )
 
 
 @pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=DELETED_RUN_MARK)])
-def test_wait_does_not_name_a_user_whose_run_was_between_two_executions(tmp_path, is_deleted):
-    with caravel.LocalCluster(1, 2, replicas=1) as cluster, cluster.connect() as client:
+def test_wait_does_not_name_a_user_whose_run_was_between_two_executions(
+    tmp_path, monkeypatch, is_deleted
+):
+    monkeypatch.setattr(run_analysis, "SHARD_TIMEOUT_S", 60)
+    with caravel.LocalCluster(1, 3, replicas=1) as cluster, cluster.connect() as client:
         first = caravel.task(time.sleep).bind(1)
-        # Its second task needs both slots, so the run holds none while `blocking_run` holds one.
-        blocking_run = client.submit(wait_for_file.bind(tmp_path / "release"), user="bob")
+        # Its second task needs all slots, so the run holds none while `blocking_run` holds two.
+        blocking_run = client.submit(hold_slots.bind(tmp_path / "release"), user="bob")
         wait_until(blocking_run.list_running_tasks)
-        idle_run = client.submit(caravel.task(str, cpus=2).bind(first), user="carol")
+        idle_run = client.submit(caravel.task(str, cpus=3).bind(first), user="carol")
         wait_until(lambda: idle_run.get_info().committed_count)
         run = client.submit(caravel.task(abs, cpus=2).bind(-1), user="ada")
         time.sleep(2)
+        cluster.add_worker(slots=2)  # It ends the wait of `run`, but not that of `idle_run`.
+        assert run.wait(120) == "completed"
         (tmp_path / "release").touch()
-        assert run.wait() == idle_run.wait() == "completed"
+        assert idle_run.wait(120) == "completed"
         if is_deleted:
             idle_run.delete()
-        assert run.explain_time().user_slot_counts.get("carol", 0) < 0.1
+        assert run.explain_time().user_slot_counts.keys() == {"bob"}
 
 
 def test_report_omits_the_slot_counts_if_no_shard_sends_them_in_time(client, monkeypatch):

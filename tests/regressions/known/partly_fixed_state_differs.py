@@ -281,7 +281,7 @@ PROGRAMS = {
         thread = threading.Thread(target=caravel.run_sequential, args=[caravel.task(get_scale).bind()])
         SCALE = 2
         thread.start()
-        wait_until(started_path.exists)
+        assert wait_until(started_path.exists)
         if IS_CONTROL:
             read_path.touch()
             thread.join()

@@ -31,14 +31,20 @@ def build_namespace_program(label, statement):
 
 PROGRAMS = {
     "K20": """
-        import pathlib, threading, time
+        import os, pathlib, threading, time
         LOCK, PATH = threading.Lock(), pathlib.Path("count")
         PATH.write_text("0")
+        pathlib.Path("entered").mkdir()
+        DEADLINE = time.time() + (0 if IS_CONTROL else TIMEOUT_S / 2)
         @caravel.task(max_concurrency=1 if IS_CONTROL else None)
         def increment_count(index):
             with LOCK:
                 count = int(PATH.read_text() or 0)
+                pathlib.Path("entered", str(index)).touch()
                 time.sleep(0.5)
+                # A second executor may start late. It cannot enter if the lock is shared.
+                while len(os.listdir("entered")) < 2 and time.time() < DEADLINE:
+                    time.sleep(0.05)
                 PATH.write_text(str(count + 1))
         run = client.submit(increment_count.map(range(8)))
         report_case("K20", 8, get_outcome(lambda: run.result(TIMEOUT_S) and int(PATH.read_text())))

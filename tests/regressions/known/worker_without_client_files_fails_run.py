@@ -12,12 +12,18 @@ from _support import IS_CONTROL, exit_with_lines, list_nodes, run_program, start
 from _worker import start_worker
 
 MOUNT_PROGRAM = """
-    import pathlib, time
+    import os, pathlib, time
     path = pathlib.Path({mount!r}, "scene.txt")
     path.write_text("pixels")
+    (pid_directory := pathlib.Path("pids").resolve()).mkdir()
+    deadline = time.time() + TIMEOUT_S / 2
     @caravel.task(retries=0)
     def read_scene(index):
+        (pid_directory / str(os.getpid())).touch()
         time.sleep(0.3)
+        # Otherwise one worker can finish all tasks while the other starts its executor.
+        while len(os.listdir(pid_directory)) < 2 and time.time() < deadline:
+            time.sleep(0.05)
         return len(path.read_text())
     got = get_outcome(lambda: sum(client.submit(read_scene.map(range(12))).result(TIMEOUT_S)))
     report_case("K42 one of two workers lacks the mount", 72, got)
