@@ -72,6 +72,7 @@ def run_sequential(outputs: Any) -> Any:
             stack.append((returned_graph, parent, parent_index))
     with ClassScope(constants=root.create_constant_table()):
         values = {index: deserialize_value(data) for index, data in root.outputs.items()}
+    create_function.cache_clear()  # The finalizer guard must see that Caravel drops these copies.
     return map_leaves(lambda node: values[root.task_indices[node]], outputs)
 
 
