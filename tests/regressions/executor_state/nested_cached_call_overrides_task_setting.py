@@ -1,4 +1,3 @@
-# known-issue: N600
 # marks: slow
 """A cached function that a cached loader has already called changes the task's option again.
 

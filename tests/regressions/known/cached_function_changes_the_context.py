@@ -94,6 +94,73 @@ PROGRAMS = {
             return [pandas.get_option(f"display.{name}") for name in ("precision", "max_rows")], call_id
         compare_tasks("a task's own options", read_options, [5, 0, 7, 5, 0, 7], 3)
     """,
+    "nested_calls": """
+        import pandas
+        @functools.cache
+        def set_precision(digit_count):
+            pandas.set_option("display.precision", digit_count)
+        @functools.cache
+        def configure_reports():
+            set_precision(2)
+        @cache
+        def load_areas():
+            configure_reports()
+            return uuid.uuid4()
+        @cache
+        def load_labels():
+            with pandas.option_context("display.precision", 4):
+                set_precision(2)
+            return uuid.uuid4()
+        def run_steps(steps):
+            precisions, call_id = [], None
+            for step in steps:
+                if step in "al":
+                    call_id = load_areas() if step == "a" else load_labels()
+                elif step in "23":
+                    set_precision(int(step))
+                elif step == "c":
+                    set_precision.cache_clear()
+                else:
+                    pandas.set_option("display.precision", int(step))
+                precisions.append(pandas.get_option("display.precision"))
+            return precisions, call_id
+        compare_tasks("nested calls", run_steps, ["a52", "a52", "52", "a532", "a52"])
+        compare_tasks("a restored change", run_steps, ["l2", "l2", "2", "l2"])
+        compare_tasks("the nested call first", run_steps, ["a", "26a", "a", "26a"], 2)
+        compare_tasks("a cleared nested call", run_steps, ["a52", "a5c2", "a52", "a52"], 2)
+    """,
+    "cached_properties": """
+        import collections, tempfile
+        Layout = collections.namedtuple("Layout", "directory names")
+        class Settings:
+            @functools.cached_property
+            def directory(self): return pathlib.Path(tempfile.mkdtemp(dir="."))
+            @functools.cached_property
+            def token(self): return uuid.uuid4().hex
+            @functools.cached_property
+            def layout(self): return Layout(self.directory, ("red",))
+            @functools.cached_property
+            def rows(self): return ([],)
+        SETTINGS = Settings()
+        @cache
+        def load_model():
+            (SETTINGS.layout.directory / "weights.bin").write_text(SETTINGS.token)
+            return SETTINGS, uuid.uuid4()
+        def read_weights(_):
+            was_filled = "directory" in vars(SETTINGS)
+            settings, call_id = load_model()
+            text = (settings.directory / "weights.bin").read_text()
+            return (was_filled, settings is SETTINGS, text == settings.token), call_id
+        compare_tasks("immutable values", read_weights, range(4))
+        @cache
+        def load_rows():
+            SETTINGS.rows[0].append("header")
+            return SETTINGS
+        def add_row(row):
+            load_rows().rows[0].append(row)
+            return SETTINGS.rows, None
+        compare_tasks("a list in a tuple", add_row, range(4))
+    """,
     "incidental_changes": """
         import tempfile
         @cache

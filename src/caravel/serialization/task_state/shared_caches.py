@@ -1,6 +1,7 @@
 """Keeps the results of a `functools.cache` function when its task's function is loaded again."""
 
 import contextlib
+import contextvars
 import functools
 import gc
 import logging
@@ -18,13 +19,26 @@ from caravel.serialization.task_state.cache_aliases import (
     MissingSuccessorError,
     Successors,
 )
-from caravel.serialization.task_state.cache_settings import SettingTransitions, build_call_key
-from caravel.serialization.task_state.data_snapshot import DataSnapshot
+from caravel.serialization.task_state.cache_settings import (
+    CachedCall,
+    SettingTransitions,
+    Transition,
+    build_call_key,
+)
+from caravel.serialization.task_state.data_snapshot import (
+    DataSnapshot,
+    FilledProperty,
+    is_deeply_immutable,
+)
+from caravel.serialization.task_state.snapshot import get_instance_dict
 from caravel.serialization.task_state.state_reducers import CacheEntry, list_cache_entries
 
 _MAX_RESCANNED_ENTRY_COUNT = 1024  # Listing the entries takes time in proportion to their number.
 _MONITORED_MISS_COUNT = 8  # Each takes a snapshot of the function's state.
 _ENTRY_COUNT_PER_MISS = 64
+
+# The monitored calls inside the miss that is running, at any depth.
+_nested_calls = contextvars.ContextVar[list[CachedCall] | None]("nested_calls", default=None)
 
 
 class SharedCache:
@@ -46,6 +60,10 @@ class SharedCache:
         self._has_figures = False  # Whether a call has left a figure open.
         self._transitions = SettingTransitions()
         self._withheld_entries: dict[Hashable, CacheEntry] = {}
+        self._called_keys: set[Hashable] = set()  # The withheld ones that the task has called.
+        self._released_keys: set[Hashable] = set()  # Those that `release_entry` is calling.
+        # By call, the cached properties that it filled in the globals that its result holds.
+        self._filled_properties: dict[Hashable, list[FilledProperty]] = {}
         self._reset_search()
 
     def _reset_search(self) -> None:
@@ -69,9 +87,13 @@ class SharedCache:
         if self._has_effects and self._is_repeatable:
             self._clear_cache()
 
+    def _has_repeated_changes(self) -> bool:
+        return self._transitions.has_changes or bool(self._filled_properties)
+
     def withhold_results(self) -> None:
         """If calls change the context, make a task's first one reach `call_and_compare`."""
-        if not self._transitions.changed_keys:
+        self._called_keys = set()
+        if not self._has_repeated_changes():
             self._transitions.retain_calls([])  # Their arguments may be large.
             return
         entries = list_cache_entries(self.cached_function)
@@ -97,9 +119,24 @@ class SharedCache:
             for args, kwargs, _ in entries:
                 withheld_entries.pop(build_call_key(args, kwargs), None)
             self._refill_cache([*withheld_entries.values(), *entries], {})
-        if self._transitions.changed_keys:
+        if self._has_repeated_changes():
             self._call_count, self._miss_count = None, -1
-        return bool(self._transitions.changed_keys)
+        return self._has_repeated_changes()
+
+    def release_entry(self, call_key: Hashable) -> None:
+        """Return a withheld entry to the cache, since its caller's hit has repeated its changes."""
+        entry = self._withheld_entries.get(call_key)
+        is_cleared = not self.cached_function.cache_info().misses
+        if entry and not is_cleared and self._target.func is self._monitor:
+            self._released_keys.add(call_key)
+            try:
+                self.cached_function(*entry[0], **entry[1])
+            finally:
+                self._released_keys.discard(call_key)
+
+    def list_applied_keys(self, call_key: Hashable) -> list[Any]:
+        """Return the settings that this function changes, if the task has made that call."""
+        return list(self._transitions.changed_keys) if call_key in self._called_keys else []
 
     def _set_target(self, function: Callable[..., Any]) -> None:
         self._target.__setstate__((function, (), {}, {"__wrapped__": self._function}))
@@ -109,29 +146,32 @@ class SharedCache:
             self._monitored_count < _MONITORED_MISS_COUNT
             or self._has_figures
             or self._withheld_entries
-            or (self._transitions.changed_keys and self._transitions.has_capacity())
+            or (self._has_repeated_changes() and self._transitions.has_capacity())
         )
         self._set_target(self._monitor if is_monitored else self._function)
 
     def call_and_compare(self, /, *args: Any, **kwargs: Any) -> Any:
-        call_key, settings = build_call_key(args, kwargs), running_task.read_settings()
+        call_key = build_call_key(args, kwargs)
         if self.cached_function.cache_info().misses == 1:  # The first since a `cache_clear`.
             self._withheld_entries = {}
-        entry = self._withheld_entries.get(call_key)
-        if entry and self._transitions.repeat_changes(call_key, settings, not self._is_repeatable):
+        if (entry := self._withheld_entries.get(call_key)) and self._repeat_call(call_key):
             return entry[2]
+        settings, nested_calls = running_task.read_settings(), list[CachedCall]()
         self._set_target(self._function)  # A recursion needs no second frame for each level.
         self._monitored_count += 1
+        outer_calls, token = _nested_calls.get(), _nested_calls.set(nested_calls)
         try:
             is_compared = self._monitored_count <= _MONITORED_MISS_COUNT and not self._has_effects
             snapshot = take() if is_compared and (take := self._take_snapshot()) else None
             handlers, figures = _collect_handlers(), _collect_figures()
             result = self._function(*args, **kwargs)
-            self._transitions.record_call(call_key, settings, running_task.read_settings())
-            if snapshot is not None:  # The call may have changed such a value after its creation.
-                self._has_effects |= not snapshot.is_current() or snapshot.has_filled_properties(
-                    result
-                )
+            transition = Transition(settings, running_task.read_settings(), nested_calls.copy())
+            self._transitions.record_call(call_key, transition)
+            if outer_calls is not None:
+                nested_calls.append(CachedCall(self._reference, call_key, transition.has_changes()))
+            self._filled_properties.pop(call_key, None)
+            if snapshot is not None:
+                self._record_effects(call_key, snapshot, result)
             self._is_repeatable &= _collect_handlers() <= handlers
             if not (self._has_effects and self._is_repeatable):
                 new_figures = _collect_figures() - figures
@@ -139,9 +179,38 @@ class SharedCache:
                 self._has_figures |= bool(new_figures)
             return result
         finally:
+            _nested_calls.reset(token)
+            _record_nested_calls(nested_calls)
             self._select_target()
 
+    def _repeat_call(self, call_key: Hashable) -> bool:
+        """Make the changes of a withheld call. Return False if the function must run instead."""
+        self._called_keys.add(call_key)
+        if call_key not in self._released_keys:
+            settings, is_forced = running_task.read_settings(), not self._is_repeatable
+            if not (transition := self._transitions.repeat_changes(call_key, settings, is_forced)):
+                return False
+            for get_cache, nested_key, _ in transition.nested_calls:
+                if cache := get_cache():
+                    cache.release_entry(nested_key)
+            own_call = CachedCall(self._reference, call_key, transition.has_changes())
+            _record_nested_calls([*transition.nested_calls, own_call])
+        for owner, name, value in self._filled_properties.get(call_key, ()):
+            if (attributes := get_instance_dict(owner)) is not None:
+                attributes.setdefault(name, value)
+        return True
+
+    def _record_effects(self, call_key: Hashable, snapshot: DataSnapshot, result: object) -> None:
+        """The call may have changed a property's mutable value after its creation."""
+        properties = snapshot.list_filled_properties(result)
+        values = [value for _, _, value in properties]
+        if not (snapshot.is_current() and is_deeply_immutable(values, snapshot.mutable_ids)):
+            self._has_effects = True
+        elif properties:
+            self._filled_properties[call_key] = properties
+
     def _clear_cache(self) -> None:
+        self._filled_properties.clear()
         self.cached_function.cache_clear()
         self._reset_search()
 
@@ -154,6 +223,11 @@ class SharedCache:
             return False  # Only the discarded objects have the calls' changes.
         try:
             self._replace_aliases(successors)
+            for properties in self._filled_properties.values():
+                properties[:] = [
+                    (successors.get_successor(owner), name, value)
+                    for owner, name, value in properties
+                ]
         except (MissingSuccessorError, RecursionError):
             self._clear_cache()
             return True
@@ -190,6 +264,11 @@ class SharedCache:
                 self.cached_function(*args, **kwargs)
         finally:
             self._select_target()
+
+
+def _record_nested_calls(calls: list[CachedCall]) -> None:
+    if (outer_calls := _nested_calls.get()) is not None:
+        outer_calls += calls
 
 
 def _raise_lookup_error(_: object) -> None:
