@@ -1,5 +1,7 @@
 """Copies of a replica's directory that have the original's inode, as block-level clones do."""
 
+import contextlib
+
 import msgspec
 import pytest
 
@@ -67,26 +69,72 @@ async def test_directory_of_an_earlier_release_may_be_a_copy(tmp_path, s3_server
         assert await restart_and_detect_conflict(shard.replicas[1], None)
 
 
-@run_in_event_loop
-async def test_only_a_prefix_that_a_majority_uses_binds_a_replica(tmp_path, s3_server, monkeypatch):
-    monkeypatch.setattr(bucket_ownership, "_CLAIM_TIMEOUT_S", 0.0)
+class LocalLink:
+    def __init__(self, storage):
+        self.storage = storage
 
-    async def start_replica(replica_index, prefix):
+    async def send_request(self, body, silence_timeout_s):
+        return self.storage.report_claim()
+
+
+@pytest.fixture
+def start_storage(tmp_path, s3_server, monkeypatch):
+    """Return a function that starts or restarts one of three replicas, and verifies its prefix."""
+    monkeypatch.setattr(bucket_ownership, "_CLAIM_TIMEOUT_S", 0.0)
+    (tmp_path / "shard.identity").touch()
+    links = {}
+
+    async def start_storage(replica_index, prefix):
         config = msgspec.structs.replace(s3_server.config, prefix=prefix)
         addresses, directory = ["host:1"] * 3, tmp_path / str(replica_index)
         prepare_claim(directory, replica_index, addresses[0])
-        storage = bucket_ownership.OwnedObjectStorage(
-            config, tmp_path.name, replica_index, addresses, directory, None, None
-        )
-        await storage.verify_access()
 
-    (tmp_path / "shard.identity").touch()
+        def get_peer_links():
+            return [link for index, link in links.items() if index != replica_index]
+
+        storage = bucket_ownership.OwnedObjectStorage(
+            config, tmp_path.name, replica_index, addresses, directory, None, None, get_peer_links
+        )
+        links[replica_index] = LocalLink(storage)
+        with contextlib.suppress(OSError):
+            await storage.verify_access()
+        return storage
+
+    return start_storage
+
+
+@run_in_event_loop
+async def test_only_a_prefix_that_a_majority_uses_binds_a_replica(start_storage):
     for replica_index, prefix in [(0, "wrong"), (1, "right")]:
+        storage = await start_storage(replica_index, prefix)
         with pytest.raises(OSError, match="start the other replicas"):
-            await start_replica(replica_index, prefix)
-    await start_replica(0, "right")
+            await storage.verify_access()
+    corrected_storage = await start_storage(0, "right")
+    await storage.verify_access()
+    await corrected_storage.verify_access()
     with pytest.raises(OSError, match="another bucket or prefix"):
-        await start_replica(0, "third")
+        await (await start_storage(0, "third")).verify_access()
+
+
+@run_in_event_loop
+async def test_claim_of_an_earlier_start_does_not_count(start_storage):
+    for replica_index, prefix in [(0, "wrong"), (0, "right"), (1, "wrong")]:
+        storage = await start_storage(replica_index, prefix)
+        assert "start the other replicas" in storage.access_problem
+        assert not storage.report_claim().is_bound
+
+
+@run_in_event_loop
+async def test_replica_saves_no_blob_while_its_peer_can_change_the_prefix(start_storage):
+    await start_storage(0, "wrong")
+    storage = await start_storage(1, "wrong")
+    assert "start the other replicas" in storage.access_problem
+    corrected_storage = await start_storage(0, "right")
+    other_storage = await start_storage(2, "right")
+    await corrected_storage.verify_access()
+    await other_storage.verify_access()
+    with pytest.raises(OSError, match="start the other replicas"):
+        await storage.verify_access()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N27: it equals the original")

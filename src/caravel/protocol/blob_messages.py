@@ -86,8 +86,28 @@ class DiskSpace(Message):
     refused_namespaces: list[bytes] = []
 
 
+class GetBucketClaim(Message):
+    """Returns `BucketClaim`. Only for nodes, and only with object storage."""
+
+
+class BucketClaim(Message):
+    """Under this replica's bucket prefix, the content of `key` starts with `start_id`."""
+
+    key: str
+    start_id: str  # Random for each process.
+    is_bound: bool  # Whether the replica refuses any prefix that lacks `key`.
+
+
 RequestBody = (
-    Ping | MeasureDisk | ReadChunk | FindBlobs | WriteBlobs | UploadBlob | RelayBlob | SignUpload
+    Ping
+    | MeasureDisk
+    | GetBucketClaim
+    | ReadChunk
+    | FindBlobs
+    | WriteBlobs
+    | UploadBlob
+    | RelayBlob
+    | SignUpload
 )
 
 
@@ -167,6 +187,7 @@ BlobResult = (
     | BlobMissing
     | Ping
     | DiskSpace
+    | BucketClaim
     | RelayFailed
     | SignedUpload
     | BlobsSaved

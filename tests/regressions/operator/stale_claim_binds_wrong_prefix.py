@@ -1,15 +1,16 @@
-# known-issue: N621
 # requires: weed
-# marks: slow intermittent
-"""A corrected replica's object under a wrong prefix lets a second replica bind to that prefix.
+# marks: slow
+# case: corrected
+# case: copied
+"""The claim objects of earlier starts make replica 1 accept a prefix that no other replica uses.
 
-Replica 0 starts once with a wrong prefix, and is corrected. Its claim object stays there. Replica 1
-then starts with the same wrong prefix, counts a majority, and accepts it. With --control, replica 0
-never has the wrong prefix. It needs `weed`.
+corrected: replica 0 starts once with the wrong prefix, and is corrected.
+copied: the operator copies the stopped cluster's prefix, and replica 1 keeps the old cluster file.
+With --control, the wrong prefix has no claim objects. It needs `weed`.
 """
 
+import contextlib
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _bucket import serve_bucket
@@ -21,6 +22,13 @@ import caravel
 
 def create_output(index):
     return bytes([index]) * 2_000_000
+
+
+def is_readable(run):
+    try:
+        return len(run.result(timeout=30)) == 2_000_000
+    except caravel.CaravelError:
+        return False
 
 
 if __name__ == "__main__":
@@ -41,34 +49,41 @@ if __name__ == "__main__":
             **read_config(storage["credentials_file"]),
         )
 
-        def list_wrong_keys():
-            return [item["path"] for item in bucket.list("wrong").collect()]
+        def list_wrong_claims():
+            keys = [item["path"] for item in bucket.list("wrong").collect()]
+            return [key for key in keys if "/owners.v1/" in key]
 
-        if not IS_CONTROL:
+        def is_prefix_refused():
+            return "give all the same [object_storage]" in str(cluster.list_replicas()[1:2])
+
+        if "corrected" in sys.argv and not IS_CONTROL:
             cluster.start_replica(0, 0, wrong_file)
-            wait_until(list_wrong_keys, 60, "a claim under the wrong prefix")
+            wait_until(list_wrong_claims, 60, "a claim under the wrong prefix")
             cluster.stop_process("store-0-0")
+        elif not IS_CONTROL:
+            for replica_index in range(3):
+                cluster.start_replica(0, replica_index, wrong_file)
+            wait_until(lambda: len(list_wrong_claims()) == 3, 60, "three claims")
+            cluster.wait_until_healthy()
+            cluster.stop_nodes()
+            for key in list_wrong_claims():
+                bucket.put(key.removeprefix("wrong/"), bucket.get(key).bytes())
         cluster.start_replica(0, 0)
         cluster.start_replica(0, 1, wrong_file)
         cluster.start_replica(0, 2)
         cluster.start_worker()
-        time.sleep(10)
-        print(cluster.run_command("shard", check=False).stdout)
+        with contextlib.suppress(TimeoutError):
+            wait_until(is_prefix_refused, 60, "a refusal")
+        is_healthy = cluster.is_healthy()
         with caravel.connect(cluster.cluster_file) as client:
             runs = [client.submit(caravel.task(create_output).bind(index)) for index in range(12)]
             for run in runs:
                 run.wait(timeout=120)
-            print("wrong prefix:", len(list_wrong_keys()), "objects")
             cluster.stop_process("store-0-1")
             cluster.start_replica(0, 1)  # The operator corrects this replica too.
-            time.sleep(8)
-            print(cluster.run_command("shard", check=False).stdout)
-
-            def is_readable(run):
-                try:
-                    return len(run.result(timeout=15)) == 2_000_000
-                except caravel.CaravelError:
-                    return False
-
-            count = sum(ThreadPoolExecutor(12).map(is_readable, runs))
-    sys.exit(report_outcome("12 readable outputs", count, count == 12))
+            with contextlib.suppress(TimeoutError):
+                cluster.wait_until_healthy()
+            readable_count = sum(ThreadPoolExecutor(12).map(is_readable, runs))
+        outcome = is_healthy, readable_count, cluster.is_healthy()
+    expected = "unhealthy, 12 readable outputs, healthy after the correction"
+    sys.exit(report_outcome(expected, outcome, outcome == (False, 12, True)))

@@ -1,7 +1,7 @@
 """Ties a shard's bucket prefix to its replicas, each of which keeps one object there.
 
-A replica saves no blob under a prefix that lacks those objects. Deletions stop once a copy of a
-replica's directory has started.
+A replica saves no blob until it has read, under its own prefix, what a majority's running processes
+have written. Deletions stop once a copy of a replica's directory has started.
 
 A copy's log lacks the original's later runs, so each of the two takes the other's blobs for
 orphans. No replica can tell a copy from a directory that was moved to another disk, or the
@@ -16,7 +16,7 @@ import os
 import secrets
 import shutil
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NoReturn
 
@@ -24,9 +24,11 @@ import msgspec
 
 from caravel.configuration.cluster_file import ObjectStorageConfig
 from caravel.configuration.private_files import write_private_file
-from caravel.protocol.blob_messages import DiskSpace
+from caravel.protocol.blob_messages import BucketClaim, DiskSpace, GetBucketClaim
+from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId
 from caravel.store.blobs.host import BlobHost, LedgerView
+from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.object_storage import ObjectStorage, _translate_errors, open_bucket
 from caravel.store.snapshot_files import HISTORY_FILE_NAME
 from caravel.transport.addresses import split_address
@@ -43,6 +45,7 @@ _RETRY_DELAY_S = 1.0
 _MAX_TOKEN_COUNT = 256
 _CLAIM_TIMEOUT_S = 3.0
 _CLAIM_POLL_INTERVAL_S = 0.1
+_PEER_TIMEOUT_S = 1.0
 
 
 class _Location(msgspec.Struct):
@@ -78,6 +81,11 @@ class _Claim(msgspec.Struct):
     key: str
     tokens: list[str]  # The object holds one of these, unless a copy has started since.
     location: _Location | None = None  # None if the directory may be a copy.
+
+    @property
+    def is_bound(self) -> bool:
+        """An empty token means that this replica has not yet accepted any prefix."""
+        return all(self.tokens or [""])
 
 
 def _save_claim(directory: Path, claim: _Claim) -> None:
@@ -116,20 +124,23 @@ class OwnedObjectStorage(ObjectStorage):
         directory: Path,
         ledger: LedgerView,
         host: BlobHost,
+        get_peer_links: Callable[[], list[BlobLink]],
     ) -> None:
         super().__init__(open_bucket(config, shard_prefix), ledger, host)
         self.conflict: str | None = None
         self._owners = open_bucket(config, shard_prefix, "owners.v1")
         self._owners_url = f"s3://{config.bucket}/{self._owners.prefix}"
+        self._get_peer_links = get_peer_links
         self._majority_count = len(addresses) // 2 + 1
         self._location_problem: str | None = None
         self._directory = directory
         self._claim = _load_claim(directory, replica_index)
         self._location = _read_location(directory, addresses[replica_index])
         self._is_renewed = False
-        self._is_prefix_verified = False  # Whether a majority has written to it.
+        self._is_prefix_verified = False  # Whether a running majority has written to it.
         self._has_new_references = asyncio.Event()  # Since the last token.
-        self._next_token = secrets.token_hex(16)
+        self._start_id = secrets.token_hex(8)
+        self._next_token = self._generate_token()
         self._check_lock = asyncio.Lock()
 
     async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> dict[BlobId, str]:
@@ -154,6 +165,12 @@ class OwnedObjectStorage(ObjectStorage):
         """A clone from before now would take these blobs for orphans, so renew the token."""
         self._has_new_references.set()
 
+    def report_claim(self) -> BucketClaim:
+        """Answer a peer that compares its prefix with this replica's."""
+        if self.conflict is not None:  # A running copy overwrites the token that the peer reads.
+            self._has_new_references.set()
+        return BucketClaim(self._claim.key, self._start_id, self._claim.is_bound)
+
     async def check_periodically(self) -> None:
         """Notice a copy that starts later."""
         while True:
@@ -168,32 +185,65 @@ class OwnedObjectStorage(ObjectStorage):
         """Also verify that the other replicas, and earlier starts of this one, use this prefix."""
         if (error := await super()._probe_bucket()) is not None:
             return error
-        self.access_problem = self._location_problem
+        self.access_problem = self._location_problem or "the replica is checking its bucket prefix"
         try:
             await self._check_ownership()
             await self._wait_for_other_claims()
-            async with self._check_lock:
-                self._is_prefix_verified = True
-                await self._save_written_tokens()
+            self._location_problem = None
         except OSError as location_error:
             return location_error
-        self.access_problem = self._location_problem = None
+        finally:
+            self.access_problem = self._location_problem
         return None
 
     async def _wait_for_other_claims(self) -> None:
+        """Return once a majority is bound to this prefix, so that no other prefix can get one."""
         deadline = time.monotonic() + _CLAIM_TIMEOUT_S
-        while True:
-            with _translate_errors():
-                keys = [item["path"] for item in await self._owners.list().collect_async()]
-            names = {key.partition(".")[0] for key in keys if key.startswith("replica-")}
-            if len(names) >= self._majority_count:
-                return
+        claims: dict[str, bool] = {}  # `is_bound`, by replica name.
+        while not await self._collect_claims(claims):
             if time.monotonic() > deadline:
                 self._refuse_location(
-                    f"only {sorted(names)} of this shard have written to {self._owners_url}; start "
-                    "the other replicas, and give all the same [object_storage]"
+                    f"only {sorted(claims)} of this shard are known to use {self._owners_url}; "
+                    "start the other replicas, and give all the same [object_storage]"
                 )
             await asyncio.sleep(_CLAIM_POLL_INTERVAL_S)
+
+    async def _collect_claims(self, claims: dict[str, bool]) -> bool:
+        """Query each peer once, and return True as soon as a majority of `claims` is bound."""
+
+        async def add_claim(claim: BucketClaim | _Claim) -> bool:
+            claims[claim.key.partition(".")[0]] = claim.is_bound
+            if len(claims) >= self._majority_count and not self._is_prefix_verified:
+                async with self._check_lock:
+                    self._is_prefix_verified = True
+                    await self._save_written_tokens()
+                claims[self._claim.key.partition(".")[0]] = True
+            return sum(claims.values()) >= self._majority_count
+
+        if await add_claim(self._claim):
+            return True
+        tasks = [asyncio.create_task(self._fetch_claim(link)) for link in self._get_peer_links()]
+        try:
+            for result in asyncio.as_completed(tasks):
+                if (claim := await result) is not None and await add_claim(claim):
+                    return True
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        return False
+
+    async def _fetch_claim(self, link: BlobLink) -> BucketClaim | None:
+        """Return the peer's claim if its current process has written it under this prefix."""
+        try:
+            claim = await link.send_request(GetBucketClaim(), _PEER_TIMEOUT_S)
+        except CaravelError:
+            return None
+        if not isinstance(claim, BucketClaim):
+            return None
+        with _translate_errors():
+            token = await self._read_object(claim.key)
+        return claim if token is not None and token.startswith(claim.start_id) else None
 
     def _refuse_location(self, problem: str) -> NoReturn:
         self.access_problem = self._location_problem = problem
@@ -203,8 +253,7 @@ class OwnedObjectStorage(ObjectStorage):
         async with self._check_lock:
             with _translate_errors():
                 token = await self._read_object(self._claim.key)
-            # An empty token means that this replica has not yet served under any prefix.
-            if token is None and not self._is_renewed and all(self._claim.tokens or [""]):
+            if token is None and not self._is_renewed and self._claim.is_bound:
                 self._refuse_location(
                     f"this replica has written {self._claim.key} to another bucket or prefix than "
                     f"{self._owners_url}; restore its [object_storage], or delete "
@@ -245,7 +294,10 @@ class OwnedObjectStorage(ObjectStorage):
             self._has_new_references.set()
             raise
         await self._save_written_tokens()
-        self._is_renewed, self._next_token = True, secrets.token_hex(16)
+        self._is_renewed, self._next_token = True, self._generate_token()
+
+    def _generate_token(self) -> str:
+        return self._start_id + secrets.token_hex(8)
 
     async def _save_written_tokens(self) -> None:
         """Keep the empty token while the prefix may be wrong, so that it can be corrected."""

@@ -64,7 +64,7 @@ _SLOW_PART_TIMEOUT = timedelta(minutes=5)
 _PUT_RETRY_DELAYS_S = (0.05, 0.2, 0.8)  # S3 answers some requests of a healthy bucket with 503.
 # A longer queue would be served after its senders have timed out and sent the same blobs again.
 _MAX_QUEUED_BLOB_COUNT = 256
-_PROBE_INTERVAL_S = 5.0
+_PROBE_INTERVAL_S = 1.0
 _PROBE_DATA = b"caravel"
 
 

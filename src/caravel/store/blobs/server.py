@@ -79,7 +79,9 @@ class BlobServer:
         failures: FailureLog,
         scheduler: LinkScheduler,
         get_peer_links: Callable[[], list[BlobLink]],
+        report_bucket_claim: Callable[[], messages.BucketClaim] | None,
     ) -> None:
+        self._report_bucket_claim = report_bucket_claim
         self._scheduler = scheduler
         self._get_peer_links = get_peer_links
         self._failures = failures
@@ -205,6 +207,10 @@ class BlobServer:
             if principal.role != "node":
                 raise BlobTransferError(f"role={principal.role!r} may not measure the disk")
             return await self._storage.measure_disk()
+        if isinstance(body, messages.GetBucketClaim):
+            if principal.role != "node" or self._report_bucket_claim is None:
+                raise BlobTransferError(f"there is no bucket claim for role={principal.role!r}")
+            return self._report_bucket_claim()
         if isinstance(body, messages.RelayBlob):
             _check_write_permission(principal, [body.blob_id])
             return await self._relay_blob(session, body)

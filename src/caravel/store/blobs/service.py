@@ -108,6 +108,7 @@ class BlobService:
                 directory,
                 ledger,
                 host,
+                self._get_peer_links,
             )
         self._reader = BlobReader(self._storage, host, self._handle_corruption)
         if self._repairer is not None:
@@ -133,6 +134,7 @@ class BlobService:
             self._failures,
             self._scheduler,
             self._get_peer_links,
+            self._bucket_storage.report_claim if self._bucket_storage else None,
         )
         self._cleanup.callback(self._links.close)
         self._cleanup.callback(server.close)
