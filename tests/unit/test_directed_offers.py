@@ -103,3 +103,21 @@ def test_offers_of_many_lost_outputs_are_bounded_and_all_tasks_get_one(clock, mo
         run.apply_command(ClaimTasks, "reader", tasks)
         run_tick()
     assert run.get_active_run().ownership.count_tasks("reader") == 200
+
+
+@pytest.mark.parametrize("is_declined_again", [False, True])
+def test_decline_timeout_restarts_after_a_worker_has_taken_the_task(clock, is_declined_again):
+    run = RunDriver([[]])
+    run.fail_attempt("faulty", 0, "declined")
+    offers, _, commands = start_leader(run, ["faulty"])
+    if is_declined_again:  # A worker that restarts in a loop must not postpone the failure forever.
+        run.fail_attempt("restarted", 0, "declined")
+    else:
+        run.claim_task("healthy", 0)
+        run.table.release_worker("healthy")
+    assert 0 in run.get_active_run().ownership.directed_indices
+    clock.return_value = DECLINED_RUN_TIMEOUT_S
+    offers.record_disconnect()
+    offers.add_tasks([(run.header.run_id, 0)])
+    offers.send_due_offers()
+    assert len(commands) == is_declined_again

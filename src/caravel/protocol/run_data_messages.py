@@ -18,6 +18,7 @@ class ImportedOutput(Record):
     random_seed: bytes = b""
     drawn_mask: int = 0  # See `TaskOutput`.
     is_temporary: bool = False  # The completion of `run_id` would have released its blob.
+    is_optional: bool = False  # A filling store would have released it after its last reader.
 
 
 ReuseTable = dict[bytes, list[ImportedOutput]]

@@ -1,7 +1,7 @@
 # requires: root unshare ip
-# marks: slow intermittent
+# marks: slow
 # case: --retry
-# case: --reuse known-issue: N594
+# case: --reuse
 """A retry whose outputs fit the store never ends, because it keeps consumed intermediates (P1).
 
 The failed run is deleted, so there is nothing else to delete. 0.4.0 completes this retry.

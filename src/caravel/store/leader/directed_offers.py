@@ -58,6 +58,8 @@ class _RunOffers:
     repeated_indices: deque[int] = dataclasses.field(default_factory=deque)
     # Of the tasks on offer, by task index. It may include claimed ones.
     repeat_intervals_s: dict[int, float] = dataclasses.field(default_factory=dict)
+    # By task index: when it first had no worker left, and how many workers have declined it.
+    declines: dict[int, tuple[float, int]] = dataclasses.field(default_factory=dict)
 
 
 class DirectedOffers:
@@ -85,7 +87,6 @@ class DirectedOffers:
         # The workers of an earlier leader count as disconnected until they have found this one.
         self._last_disconnect_time = time.monotonic() if table.worker_ids else -math.inf
         self._has_seen_disconnect = False
-        self._declined_since: dict[RunId, float] = {}  # When a task first had no worker left.
         self.add_tasks(
             (run_id, task_index)
             for run_id, run in table.runs.items()
@@ -97,6 +98,7 @@ class DirectedOffers:
             if run := self._find_run(run_id, task_index):
                 assignment = run.record.assignments[task_index]
                 self._runs[run_id].repeat_intervals_s.pop(task_index, None)
+                self._update_decline(run, task_index)
                 # Another leader's clock may have set `delayed_at`.
                 elapsed_s = max(time.time() - assignment.delayed_at, 0)
                 self._schedule_offer((run_id, task_index), (assignment.delay_s or 0) - elapsed_s)
@@ -105,7 +107,6 @@ class DirectedOffers:
         self._last_disconnect_time, self._has_seen_disconnect = time.monotonic(), True
 
     def remove_run(self, run_id: RunId) -> None:
-        self._declined_since.pop(run_id, None)
         self._runs.pop(run_id, None)
 
     def handle_tick(self, extra_interval_s: float = 0.0) -> None:
@@ -242,13 +243,21 @@ class DirectedOffers:
         elapsed_s = abs(time.time() - run.record.assignments[task_index].delayed_at)
         return elapsed_s < DECLINED_RUN_TIMEOUT_S
 
+    def _update_decline(self, run: ActiveRun, task_index: int) -> None:
+        """A task that returns without a new decline has had a worker, so its timeout restarts."""
+        declines = self._runs[run.run_id].declines
+        if (decline := declines.pop(task_index, None)) is not None:
+            start_time, previous_count = decline
+            if (worker_count := len(run.get_declining_workers(task_index))) > previous_count:
+                declines[task_index] = start_time, worker_count
+
     def _is_permanently_declined(self, run: ActiveRun, task_index: int) -> bool:
         worker_ids = {item.load.worker_id for item in self._list_capable_sessions(run, task_index)}
         if not worker_ids or worker_ids.difference(run.get_declining_workers(task_index)):
             return False  # As any other task, it waits for a worker.
         # A worker that has just disconnected may be the only suitable one, and may return.
-        now = time.monotonic()
-        start_time = min(
-            self._declined_since.setdefault(run.run_id, now), self._last_disconnect_time
-        )
+        now, declines = time.monotonic(), self._runs[run.run_id].declines
+        start_time = declines[task_index][0] if task_index in declines else now
+        declines[task_index] = start_time, len(run.get_declining_workers(task_index))
+        start_time = min(start_time, self._last_disconnect_time)
         return now - start_time >= DECLINED_RUN_TIMEOUT_S

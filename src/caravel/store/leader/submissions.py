@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import time
 import zlib
 from collections.abc import Awaitable, Callable
 
@@ -61,6 +62,8 @@ from caravel.transport.credentials import Principal
 MAX_INLINE_VALIDATION_SIZE = 1 * limits.MIB
 MAX_FINGERPRINT_SIZE = 32
 WORKER_POLL_INTERVAL_S = 0.05
+# An idle worker notices a silent leader only at its next heartbeat, after up to 9 s.
+IDLE_WORKER_RETURN_TIMEOUT_S = 12.0
 
 
 class RunSubmissions:
@@ -83,6 +86,8 @@ class RunSubmissions:
         self._registry = registry
         self._admission = admission
         self._copier = copier
+        timeout_s = IDLE_WORKER_RETURN_TIMEOUT_S if state.pool_capacities else 0.0
+        self._worker_return_deadline = time.monotonic() + timeout_s
         # By run ID, or by user and idempotency key. Set when the submission has an outcome.
         self._in_flight: dict[RunId | tuple[str, str], asyncio.Event] = {}
 
@@ -112,9 +117,8 @@ class RunSubmissions:
                 request.imports and request.imports.package_versions and not self._has_all_workers()
             ):
                 await asyncio.sleep(WORKER_POLL_INTERVAL_S)
-            self._check_python_version(request.python_version)
             plan.python_version = get_minor_version(request.python_version)
-            check_needs(plan, header.pool, self._registry)
+            await self._check_workers(plan, header.pool, request.python_version)
             versions = self._select_versions(request.package_versions, plan, header.pool)
             if request.imports is not None:
                 reused_versions = request.imports.package_versions
@@ -287,6 +291,17 @@ class RunSubmissions:
     def _has_all_workers(self) -> bool:
         """Return False while the workers of the previous leader are still connecting."""
         return len(self._registry.sessions) >= self._registry.previous_worker_count
+
+    async def _check_workers(self, plan: Plan, pool: str, client_version: str) -> None:
+        """Refuse a run only once an earlier leader's idle workers have had time to connect."""
+        while True:
+            try:
+                self._check_python_version(client_version)
+                return check_needs(plan, pool, self._registry)
+            except (IncompatibleVersionError, InvalidArgumentError):
+                if time.monotonic() >= self._worker_return_deadline:
+                    raise
+            await asyncio.sleep(WORKER_POLL_INTERVAL_S)
 
     def _check_python_version(self, client_version: str) -> None:
         # Until a worker connects, the store's own version is the best evidence.

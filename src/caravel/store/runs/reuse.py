@@ -31,8 +31,8 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
             continue
         _commit_reused_output(run, output, failed_record.commits[task_index])
         record.ready_indices[task_index] = failed_record.ready_indices[task_index]
-        if output.is_stored and output.is_unverified:
-            is_optional = failed_record.temporary_indices.get(task_index, False)
+        is_optional = failed_record.temporary_indices.get(task_index)
+        if output.is_stored and output.is_unverified and is_optional is not None:
             run.mark_if_temporary(task_index, output.size, is_optional)
         for input_index in run.get_inputs(task_index):
             if input_output := failed_record.outputs[input_index]:
@@ -42,8 +42,9 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
 def import_outputs(run: ActiveRun, imports: RunImports) -> None:
     for task_index, output in sorted((imports.reused_outputs | imports.referenced_outputs).items()):
         _import_output(run, task_index, output)
-        if output.is_temporary and output.reference.is_stored:
-            run.mark_if_temporary(task_index, output.reference.size)
+    # No task can recompute a referenced output.
+    reused_indices = imports.reused_outputs.keys() - imports.referenced_outputs.keys()
+    _mark_temporary_imports(run, {index: imports.reused_outputs[index] for index in reused_indices})
     run.record.plan.task_seeds = {}  # The logged plan has the same dict.
     assign_reuse_seeds(run, imports.reused_outputs, range(run.record.plan.task_count))
     if imports.reuse_table:
@@ -74,9 +75,10 @@ def reuse_returned_tasks(
             state.reusing_indices[task_index] = None
     executed_indices = [index for index in new_indices if index not in matches] + new_indices[-1:]
     reused_outputs = select_reused_outputs(plan_graph, matches, executed_indices)
+    outputs_by_run_index = {run_indices[index]: item for index, item in reused_outputs.items()}
     assign_reuse_seeds(
         run,
-        {run_indices[index]: item for index, item in reused_outputs.items()},
+        outputs_by_run_index,
         map(run_indices.__getitem__, new_indices),
         is_returned=True,
     )
@@ -84,7 +86,20 @@ def reuse_returned_tasks(
         _import_output(run, run_indices[index], item)
         if item.reference.is_stored:
             run.context.new_blob_ids.append(item.reference.get_blob_id(item.run_id))
+    _mark_temporary_imports(run, outputs_by_run_index)
     expect_restores(run, map(run_indices.__getitem__, new_indices))
+
+
+def _mark_temporary_imports(run: ActiveRun, outputs: dict[int, ImportedOutput]) -> None:
+    """An output may be released before the run's completion only if its inputs can be restored."""
+    unrestorable_indices = set[int]()
+    for task_index, output in sorted(outputs.items()):
+        reference = output.reference
+        has_inputs = unrestorable_indices.isdisjoint(run.get_inputs(task_index))
+        if output.is_temporary and reference.is_stored:
+            run.mark_if_temporary(task_index, reference.size, output.is_optional and has_inputs)
+        elif not (reference.is_durable or (reference.is_readable and has_inputs)):
+            unrestorable_indices.add(task_index)
 
 
 def _import_output(run: ActiveRun, task_index: int, output: ImportedOutput) -> None:

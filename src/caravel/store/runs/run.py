@@ -16,7 +16,8 @@ from caravel.store.runs.concurrency import ConcurrencyLimiter
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.inline_sizes import InlineSizes
 from caravel.store.runs.ownership import TaskOwnership
-from caravel.store.runs.record import Commit, FaultCounts, RunRecord
+from caravel.store.runs.record import Commit, FaultCounts, ReuseState, RunRecord
+from caravel.store.runs.reports import list_stored_imports
 from caravel.store.runs.task_graph import TaskGraph
 
 
@@ -355,7 +356,7 @@ class ActiveRun:
             self.record.temporary_size = 0
 
     def list_consumed_temporary_indices(self) -> list[int]:
-        """No valid spec refers to their blobs. Another run keeps those with a `source_run_id`."""
+        """No valid spec refers to their blobs."""
         record = self.record
         return [
             index
@@ -363,8 +364,7 @@ class ActiveRun:
             if is_optional
             and not record.pending_reader_counts[index]
             and index not in record.assignments
-            and (output := record.outputs[index])
-            and output.source_run_id is None
+            and record.outputs[index]
         ]
 
     def release_temporary_outputs(self, task_indices: list[int]) -> None:
@@ -375,3 +375,20 @@ class ActiveRun:
                 self.context.dropped_blob_ids.append(output.get_blob_id(self.run_id))
                 record.outputs[task_index] = replace(output, is_stored=False)
                 record.temporary_size -= output.size
+        if record.reuse is not None:
+            self._release_temporary_candidates(record.reuse)
+
+    def _release_temporary_candidates(self, reuse: ReuseState) -> None:
+        """Release the temporary outputs in `reuse.table` that no further task can match."""
+        is_final = self.record.status.is_final
+        previous_outputs = list_stored_imports(itertools.chain(*reuse.table.values()))
+        for signature, outputs in reuse.table.items():
+            matched_outputs = (
+                outputs if is_final else outputs[: reuse.match_counts.get(signature, 0)]
+            )
+            for index, output in enumerate(matched_outputs):
+                if output.is_temporary:
+                    reference = replace(output.reference, is_stored=False)
+                    outputs[index] = replace(output, reference=reference)
+        kept_outputs = list_stored_imports(itertools.chain(*reuse.table.values()))
+        self.context.dropped_blob_ids += [x for x in previous_outputs if x not in kept_outputs]

@@ -45,7 +45,7 @@ def read_task_definitions(
         if task.output:
             task.output.random_seed = task.random_seed or task_index.to_bytes(4, "little")
             if task.output.drawn_mask and not may_read_code:  # A restore would need its seed.
-                task.output.reference.is_unverified = True
+                task.output.reference.is_unverified, task.output.is_optional = True, False
         page.tasks.append(task)
         page.templates[task.template_index] = graph.get_template(task_index)
         blob_ids.update(literal_blob_ids)
@@ -89,6 +89,8 @@ def _export_output(
     output = ImportedOutput(record.header.run_id, replace(reference, holder=None))
     if reference.is_stored:
         output.is_temporary = result_index in record.temporary_indices
+        if result_index == task_index:  # The importing run cannot restore a graph's result.
+            output.is_optional = record.temporary_indices.get(task_index, False)
         blob_id = reference.get_blob_id(output.run_id)
         output.read_token = create_output_token(issue_token, blob_id, reference.size)
     elif result_index != task_index and not reference.is_durable:
