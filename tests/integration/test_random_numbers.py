@@ -1,6 +1,9 @@
 """Draws are independent, and repeatable if the client has seeded its generators."""
 
 import collections
+import datetime
+import enum
+import functools
 import random
 import subprocess
 import sys
@@ -218,6 +221,52 @@ def test_generator_in_items_of_a_standard_container_is_refused(compute_outputs, 
         compute_outputs(nodes)
 
 
+class Season(enum.Enum):
+    DRY, WET, COLD = range(3)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        [(0, 0), (0, 1), (1, 0)],
+        [("a", 0.5), ("a", np.float64(1.5)), (np.str_("b"), None)],
+        [0.5, b"a", "\n"],
+        [datetime.date(2020, 1, day) for day in (1, 2, 3)],
+        list(Season),
+    ],
+)
+def test_generator_in_items_with_other_keys_is_refused(compute_outputs, keys):
+    build_items = caravel.task(
+        lambda keys: dict(zip(keys, [random.Random(1), *[random.Random(2)] * 2], strict=True))
+    )
+    items = build_items.bind(keys)
+    nodes = [draw_from_generator.bind(items[key]) for key in keys]
+    assert compute_outputs(nodes[:2]) == [random.Random(seed).random() for seed in (1, 2)]
+    with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
+        compute_outputs(nodes)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [np.s_[0, 1, 2], np.s_[(0, 0), (1, 0), (-1, 0)], [np.s_[i : i + 1, 0] for i in range(3)]],
+)
+def test_generator_in_several_parts_of_an_array_is_refused(compute_outputs, keys):
+    grid = caravel.task(lambda: np.array([[random.Random(1)], *[[random.Random(2)]] * 2])).bind()
+    draw_from_part = caravel.task(lambda part: np.ravel(part)[0].random(), retries=0)
+    nodes = [draw_from_part.bind(grid[key]) for key in keys]
+    assert compute_outputs(nodes[:2]) == [random.Random(seed).random() for seed in (1, 2)]
+    with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
+        compute_outputs(nodes)
+
+
+@pytest.mark.xfail(strict=True, reason="N612: a key that a task computes is not compared")
+def test_generator_in_items_with_computed_keys_is_refused():
+    generators = caravel.task(lambda: [random.Random(1)] * 2).bind()
+    keys = caravel.task(int).map(["0", "1"])
+    with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
+        caravel.run_sequential([draw_from_generator.bind(generators[key]) for key in keys])
+
+
 def test_generator_in_several_slices_is_refused(compute_outputs):
     @caravel.task
     def build_members():
@@ -240,6 +289,12 @@ def test_generator_in_several_slices_is_refused(compute_outputs):
 def test_slice_that_is_only_read_shares_no_generator_of_an_item(compute_outputs):
     generators = caravel.task(lambda: list(map(random.Random, range(2)))).bind()
     nodes = [draw_from_generator.bind(generators[0]), caravel.task(len).bind(generators[:])]
+    assert compute_outputs(nodes) == [random.Random(0).random(), 2]
+
+
+def test_row_that_is_only_read_shares_no_generator_of_an_element(compute_outputs):
+    grid = caravel.task(lambda: np.array([list(map(random.Random, range(2)))])).bind()
+    nodes = [draw_from_generator.bind(grid[0, 0]), caravel.task(len).bind(grid[0])]
     assert compute_outputs(nodes) == [random.Random(0).random(), 2]
 
 
@@ -330,6 +385,15 @@ def test_generator_that_is_seeded_again_repeats_its_draws(client, create_generat
         ("settings.reset_generator()", True),
         ("settings.Sweep().start_step()", True),
         ("(lambda: RNG.seed(0))()", True),
+        ("from sweep_settings import reset_generator as reset; reset()", True),
+        ("import sweep_settings as module; (lambda: module.reset_generator())()", True),
+        ("[hook() for hook in settings.HOOKS['before']]", True),
+        ("settings.options.hook()", True),
+        ("set_seed = RNG.seed; set_seed(0)", True),
+        ("hooks = [functools.partial(RNG.seed, 0)]; hooks[0]()", True),
+        ("set_seed = np.random.seed; set_seed(0)", False),
+        ("draw = RNG.random", False),
+        ("import sweep_settings as module; module.model", False),
         ("random.seed(model.seed)", False),
         ("np.random.seed(0)", False),
         ("seed = int(model.seed)", False),
@@ -345,9 +409,11 @@ def test_only_a_call_of_seed_exempts_a_sent_generator(
     settings.__name__ = "__main__"
     exec("def reset_generator(): RNG.seed(0)", vars(settings))
     exec("class Sweep:\n def start_step(self): reset_generator()", vars(settings))
+    settings.HOOKS = {"before": [settings.reset_generator]}
+    settings.options = types.SimpleNamespace(hook=functools.partial(generator.seed, 0))
     body = f"{statement}; records.append(SentGenerators())"
     source = (
-        f"import random, numpy as np, {module_name} as settings\n"
+        f"import functools, random, numpy as np, {module_name} as settings\n"
         f"from {module_name} import RNG, model\n"
         + (f"def main(): {body}\nmain()" if is_in_function else body)
     )

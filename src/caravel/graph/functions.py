@@ -7,8 +7,7 @@ from typing import Any
 from caravel.graph.nodes import Binding, Node, copied_keys
 from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import OrderedGraph, build_serialization_error
-from caravel.protocol.limits import MAX_NAME_LENGTH
-from caravel.serialization.item_generators import ItemKey, get_slice_bounds
+from caravel.serialization.item_generators import ItemKey, get_slice_bounds, is_storable_key
 from caravel.serialization.modules.code_paths import GlobalPath
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 from caravel.serialization.shared_state import shared_state
@@ -121,12 +120,6 @@ class FunctionTable:
 
 
 def _get_item_key(node: Node[Any]) -> ItemKey:
-    if _is_storable_key(key := copied_keys.get(node, node.arguments[1])):
+    if is_storable_key(key := node.arguments[1]):
         return key  # type: ignore[no-any-return]
-    return get_slice_bounds(key) if type(key) is slice else None
-
-
-def _is_storable_key(key: object) -> bool:
-    if type(key) is str:
-        return key.isprintable() and len(key) <= MAX_NAME_LENGTH
-    return type(key) is int and abs(key) < 2**63
+    return copied_keys.get(node, get_slice_bounds(key) if type(key) is slice else None)

@@ -33,7 +33,7 @@ from caravel.serialization.arguments.snapshots import (
 from caravel.serialization.context.capture import capture_context, get_extended_context
 from caravel.serialization.context.library_options import local_callbacks
 from caravel.serialization.context.record import ClientContext
-from caravel.serialization.item_generators import convert_integer
+from caravel.serialization.item_generators import ItemKey, encode_item_key, is_storable_key
 from caravel.serialization.modules.locations import SCRIPT_NAMES
 from caravel.serialization.pickler import Dependency
 from caravel.serialization.reducers import get_global_name, is_installed
@@ -98,8 +98,8 @@ class Node(Dependency, Generic[R_co]):
     def __getitem__(self, key: Any) -> "Node[Any]":
         """Return a node for that item of this call's output. `key` may be a node."""
         node = _get_item.bind(self, key)
-        if (plain_key := convert_integer(key)) is not key or type(key) is slice:
-            copied_keys[node] = plain_key
+        if not is_storable_key(key) and type(key) is not Node:
+            copied_keys[node] = encode_item_key(key)
         if type(key) is not str and not isinstance(key, numbers.Integral):
             return node
         # With one node for each item, a run knows whether several tasks hold that item.
@@ -145,7 +145,7 @@ _MAX_SCANNED_TUPLE_LENGTH = 128
 _item_nodes = weakref.WeakValueDictionary[tuple[int, type, object], Node[Any]]()
 # How often `node[key]` has returned an existing node. Earlier releases created another for some.
 item_repeat_counts = weakref.WeakKeyDictionary[Node[Any], int]()
-copied_keys = weakref.WeakKeyDictionary[Node[Any], Any]()  # A node has only a pickle of it.
+copied_keys = weakref.WeakKeyDictionary[Node[Any], ItemKey]()  # A node has only a pickle of it.
 _get_output_roots = operator.attrgetter("output_roots")
 
 

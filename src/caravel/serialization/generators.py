@@ -97,7 +97,7 @@ def mark_shared_generators(objects: Collection[object]) -> None:
 
 
 def find_user_generators(roots: Iterable[object]) -> list[object]:
-    values = _list_reachable_values(roots, _list_user_referents, sys.maxsize)
+    values = _list_reachable_values(roots, list_user_referents, sys.maxsize)
     library_values = _list_reachable_values(
         filter(_is_library_instance, values), _list_members, _MAX_LIBRARY_OBJECT_COUNT
     )
@@ -134,7 +134,7 @@ def _list_reachable_values(
     return values
 
 
-def _list_user_referents(value: object) -> list[object]:
+def list_user_referents(value: object) -> list[object]:
     cls: type = type(value)
     return gc.get_referents(value) if _is_holder_type(cls) else []
 
@@ -152,7 +152,7 @@ def _is_library_instance(value: object) -> bool:
 
 def _list_members(value: object) -> Iterable[object]:
     is_module = issubclass(type(value), types.ModuleType)
-    return () if is_module else _list_user_referents(value) or list(get_members(value).values())
+    return () if is_module else list_user_referents(value) or list(get_members(value).values())
 
 
 def add_shared_generators(generators: Iterable[object]) -> None:

@@ -1,5 +1,5 @@
 # case: numpy-bounds
-# case: two-dimensions known-issue: N612
+# case: two-dimensions
 # marks: slow
 """Two tasks draw equal numbers from one generator, without an error.
 

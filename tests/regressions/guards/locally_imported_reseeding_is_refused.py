@@ -1,7 +1,7 @@
-# case: function known-issue: N610
-# case: method known-issue: N610
-# case: hooks known-issue: N610
-# case: alias known-issue: N610
+# case: function
+# case: method
+# case: hooks
+# case: alias
 # marks: slow
 """A sweep that seeds its generator again before each run fails with `SharedGeneratorError`.
 
