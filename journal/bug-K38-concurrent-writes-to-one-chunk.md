@@ -27,10 +27,10 @@ such write are written in sequence: 100 chunks took 0.6 s, and 0.9 s before, on 
 ## Buckets
 
 In an `ObjectStore` of a bucket, or an `FsspecStore` of s3fs, the swap is a conditional PUT (`graph/dask_bucket_writes.py`). A deletion
-has no condition, so a stored chunk that now has only fill values is written instead. A server that answers a condition with status 400
-or 501, or rejects one version five times, gets plain PUTs from that process, as before.
+has no condition, so a stored chunk that now has only fill values is written instead. A server without conditions gets
+plain PUTs; [N601](bug-N601-transient-400-disables-conditional-put.md) has the rule.
 
-`tests/integration/test_dask_bucket_writes.py` uses SeaweedFS, and simulates those rejections. Its s3fs cases need that package. AWS, GCS
+`tests/integration/test_dask_bucket_writes.py` uses SeaweedFS. Its s3fs cases need that package. AWS, GCS
 and Azure were not tested. Each conflict repeats the write; the time was not measured. With s3fs, a failure while the chunk's body is
 read is not retried within the task.
 

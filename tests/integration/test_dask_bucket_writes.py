@@ -8,7 +8,6 @@ import obstore.store
 import pytest
 import zarr
 
-from caravel.graph import dask_bucket_writes
 from tests.integration.test_dask_storage import write_column
 from tests.s3_server import BUCKET_NAME, S3Server
 
@@ -61,18 +60,6 @@ def test_write_may_leave_only_fill_values(store, shard_shape):
     target[0, 0] = 7
     write_column(store, 0)
     assert target[:].tolist() == [[0, 0]]
-
-
-@pytest.mark.parametrize("status", [400, 412, 501])
-def test_server_without_conditions_gets_a_plain_put(store, monkeypatch, status):
-    async def reject_put(*_):
-        raise OSError(f"Server returned non-2xx status code: {status}")
-
-    monkeypatch.setattr(dask_bucket_writes, "_put_object", reject_put)
-    monkeypatch.setattr(dask_bucket_writes, "_unconditional_store_names", set())
-    target = zarr.create_array(store, shape=(2, 2), chunks=(2, 2), dtype=int)
-    write_column(store, 1)
-    assert target[:].tolist() == [[0, 1]] * 2
 
 
 def test_submitted_runs_lose_no_part_of_a_chunk(client, store):

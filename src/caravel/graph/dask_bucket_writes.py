@@ -1,5 +1,6 @@
 """The compare-and-swap of a Zarr chunk in a bucket. Importing this module requires Zarr 3."""
 
+import asyncio
 import collections
 import re
 from typing import Any
@@ -7,12 +8,12 @@ from typing import Any
 from zarr.storage import MemoryStore, WrapperStore
 
 _MAX_SINGLE_PUT_SIZE = 5 * 2**30
-_MAX_REJECTION_COUNT = 5  # Of one version of one key. Some servers reject each condition.
-_CONFLICT_STATUSES = frozenset({404, 409, 412})
-_UNSUPPORTED_STATUSES = frozenset({400, 501})
-
-# The stores whose servers have rejected a conditional PUT, and then accepted a plain one.
-_unconditional_store_names: set[str] = set()
+# These count the rejections of one version of one key.
+_MAX_REJECTION_COUNT = 5  # With status 412. Some servers reject each condition.
+_MAX_CONFLICT_COUNT = 10  # With status 404 or 409, which a concurrent request causes.
+_CONFLICT_DELAY_S = 0.1
+# Most responses with status 400, such as `RequestTimeout`, are unrelated to the condition.
+_UNSUPPORTED_PATTERN = re.compile(r"(?i)not ?implemented|(not ?|un)supported|if-(none-)?match")
 
 
 class ConditionalStore(WrapperStore[Any]):
@@ -24,7 +25,7 @@ class ConditionalStore(WrapperStore[Any]):
         self.has_conflict = False
         self.needs_empty_chunks = False  # A deletion has no condition.
         self._objects: dict[str, tuple[bytes | None, Any]] = {}  # With their versions.
-        self._rejection_counts = collections.Counter[tuple[str, str]]()
+        self._rejection_counts = collections.Counter[tuple[str, str, int]]()
 
     def start_attempt(self) -> None:
         self.has_conflict = False
@@ -32,23 +33,23 @@ class ConditionalStore(WrapperStore[Any]):
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
         if key not in self._objects:
-            try:
-                self._objects[key] = await _get_object(self._store, key)
-            except getattr(self._store, "allowed_exceptions", FileNotFoundError):
-                self._objects[key] = None, None
+            self._objects[key] = await self._read_object(key)
         if (data := self._objects[key][0]) is None:
             return None
         store = MemoryStore({key: prototype.buffer.from_bytes(data)})
         return await store.get(key, prototype, byte_range)
 
     async def set(self, key: str, value: Any) -> None:
-        if key not in self._objects or str(self._store) in _unconditional_store_names:
+        if key not in self._objects:
             await self._store.set(key, value)
-        elif (data := value.to_bytes()) != self._objects[key][0] and not await self._try_put(
-            key, data
-        ):
+            return
+        old_data, data = self._objects[key][0], value.to_bytes()
+        if data == old_data or await self._try_put(key, data):
+            return
+        if (await self._read_object(key))[0] == old_data:
             await self._store.set(key, value)
-            _unconditional_store_names.add(str(self._store))
+        else:
+            self.has_conflict = True
 
     async def delete(self, key: str) -> None:
         if key not in self._objects:
@@ -56,19 +57,31 @@ class ConditionalStore(WrapperStore[Any]):
         elif self._objects[key][0] is not None:
             self.has_conflict = self.needs_empty_chunks = True
 
+    async def _read_object(self, key: str) -> tuple[bytes | None, Any]:
+        try:
+            return await _get_object(self._store, key)
+        except getattr(self._store, "allowed_exceptions", FileNotFoundError):
+            return None, None
+
     async def _try_put(self, key: str, data: bytes) -> bool:
         """Return False if the server has no conditional PUT."""
         version = self._objects[key][1]
-        if self._rejection_counts[key, str(version)] >= _MAX_REJECTION_COUNT:
-            return False
         try:
             await _put_object(self._store, key, data, version)
         except Exception as error:
-            if (status := _get_http_status(error)) in _UNSUPPORTED_STATUSES:
+            status, response_text = _parse_error(error)
+            if status == 501 or (status == 400 and _UNSUPPORTED_PATTERN.search(response_text)):
                 return False
-            if status not in _CONFLICT_STATUSES:
+            if status not in (404, 409, 412):
                 raise
-            self._rejection_counts[key, str(version)] += 1
+            self._rejection_counts[key, str(version), status] += 1
+            rejection_count = self._rejection_counts[key, str(version), status]
+            if status == 412 and rejection_count >= _MAX_REJECTION_COUNT:
+                return False
+            if rejection_count >= _MAX_CONFLICT_COUNT:
+                raise
+            if status != 412:
+                await asyncio.sleep(_CONFLICT_DELAY_S * rejection_count)
             self.has_conflict = True
         return True
 
@@ -79,7 +92,9 @@ async def _get_object(store: Any, key: str) -> tuple[bytes, Any]:
         version = {name: result.meta[name] for name in ("e_tag", "version") if result.meta[name]}
         return bytes(await result.bytes_async()), version
     bucket, object_key, _ = store.fs.split_path(f"{store.path.rstrip('/')}/{key}")
-    response = await store.fs._call_s3("get_object", Bucket=bucket, Key=object_key)
+    response = await store.fs._call_s3(
+        "get_object", Bucket=bucket, Key=object_key, **store.fs.req_kw
+    )
     try:
         return await response["Body"].read(), response["ETag"]
     finally:
@@ -95,12 +110,13 @@ async def _put_object(store: Any, key: str, data: bytes, version: Any) -> None:
         await store.store.put_async(key, data, mode=version or "create")
 
 
-def _get_http_status(error: Exception) -> int | None:
+def _parse_error(error: Exception) -> tuple[int | None, str]:
+    """Return the HTTP status, and the text of the response without the request's URL."""
     if response := getattr(error.__cause__, "response", None):  # s3fs wraps botocore's error.
-        return int(response["ResponseMetadata"]["HTTPStatusCode"])
-    if type(error).__name__ in ("AlreadyExistsError", "PreconditionError"):
-        return 412
+        return int(response["ResponseMetadata"]["HTTPStatusCode"]), str(response.get("Error"))
     if isinstance(error, NotImplementedError):  # obstore's `conditional_put` is disabled.
-        return 501
-    match = re.search(r"status(?: code)?: (\d{3})", str(error))
-    return int(match[1]) if match else None
+        return 501, ""
+    message = str(error).partition("\n\nDebug source:")[0]
+    if match := re.search(r"status(?: code)?: (\d{3})", message):
+        return int(match[1]), message[match.end() :]
+    return {"AlreadyExistsError": 409, "PreconditionError": 412}.get(type(error).__name__), ""

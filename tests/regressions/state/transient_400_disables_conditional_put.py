@@ -1,4 +1,3 @@
-# known-issue: N601
 # marks: slow
 """One transient status 400 makes a write of a part of a Zarr chunk overwrite another run's write.
 
