@@ -41,7 +41,7 @@ class BucketHandler(http.server.BaseHTTPRequestHandler):
         else:
             self.send_error_code(404, "NoSuchKey")
 
-    do_HEAD = do_GET
+    do_HEAD = do_GET  # noqa: N815
 
     def do_PUT(self):
         data, server = self.rfile.read(int(self.headers["Content-Length"])), self.server
