@@ -72,3 +72,18 @@ These were found by reading, and had not failed.
 |---|---|---|
 | K20 | It would pass if no second executor started within 4 s. | The first task holds its lock until another has entered, for up to 30 s. |
 | K42 | It would pass if one worker finished all tasks while the other started its executor. | The tasks wait for a second executor, for up to 30 s. |
+
+### Other hazards
+
+| Tests | Hazard | Change |
+|---|---|---|
+| Two tests of aborted multipart uploads | In reverse order they failed, on the uploads that other tests had left open. | They list the uploads of their own prefix. |
+| All that start SeaweedFS | Its Unix sockets in `/tmp` are named after its ports, which servers in other network namespaces could also choose. Found by reading. | `tests/port_locks.py` excludes each port on the whole machine. |
+| Three scripts in `history/` | They had to kill a task within its 2 or 3 s. Each failed with a delay of 4 s before the kill. | The first execution lasts until the kill. Each passes with that delay. |
+| `superseded_execution_overwrites_file.py` | One writer could exit before another had started. Found by reading, like the rest. | The writers wait until all are paused. |
+| `overwritten_log_stays_healthy.py` | It listed staging directories, which a replica renames. | It lists published snapshots. |
+| K50, `corrupt_blob_leaves_no_leader.py` | They assumed a third copy of a blob, which follows the commit. | They wait for it. |
+| Five scripts that stop a leader | They assumed that no election was in progress. | They wait for a leader. |
+| `full_disks_leave_no_leader.py` | The 8 s in which a run shows a full disk included the workers' start. | The first run has 60 s. |
+
+All 69 scripts that are strict expected failures also reached their verdicts with four at a time on two busy cores.

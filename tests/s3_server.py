@@ -1,5 +1,6 @@
 """A SeaweedFS S3 server on loopback, with its telemetry off."""
 
+import base64
 import contextlib
 import json
 import os
@@ -14,6 +15,7 @@ from obstore.exceptions import BaseError
 
 from caravel.configuration.cluster_file import ObjectStorageConfig
 from caravel.store.blobs.object_storage import open_bucket
+from tests.port_locks import try_lock_port
 from tests.support import wait_until
 
 BUCKET_NAME = "caravel"
@@ -24,16 +26,19 @@ PORT_OPTIONS = [
 ]
 
 
+def _allocate_port(host):
+    while True:
+        with socket.create_server((host, 0)) as server:
+            if try_lock_port(port := server.getsockname()[1]):
+                return port
+
+
 class S3Server:
     def __init__(self, directory):
         self.directory = directory
         # On an address of its own, no other test takes its ports while it is stopped.
         self.host = f"127.83.{random.randrange(256)}.{random.randrange(1, 255)}"
-        with contextlib.ExitStack() as stack:
-            self.ports = {
-                option: stack.enter_context(socket.create_server((self.host, 0))).getsockname()[1]
-                for option in PORT_OPTIONS
-            }
+        self.ports = {option: _allocate_port(self.host) for option in PORT_OPTIONS}
         self.secret = os.urandom(20).hex()
         identity = {
             "name": "store",
@@ -89,11 +94,15 @@ class S3Server:
         bucket = open_bucket(self.config, f"{cluster_id}/0")
         return [metadata["path"] for metadata in bucket.list().collect()]
 
-    def list_open_multipart_uploads(self):
+    def list_open_multipart_uploads(self, cluster_id):
+        """Other tests leave open uploads, so this lists only those of `cluster_id`."""
         listing = self._send_filer_request("GET", ".uploads/")
         entries = json.loads(listing or "{}").get("Entries") or []
         # A part that is in flight during an abort recreates the directory, without its metadata.
-        return [entry for entry in entries if entry["Extended"]]
+        keys = [base64.b64decode(item["Extended"]["key"]) for item in entries if item["Extended"]]
+        return [
+            key for key in keys if key.startswith(f"{self.config.prefix}/{cluster_id}/".encode())
+        ]
 
     def _send_filer_request(self, method, path):
         with contextlib.closing(HTTPConnection(self.host, self.ports["filer.port"], 30)) as filer:

@@ -107,8 +107,9 @@ async def test_refused_upload_leaves_no_object_and_no_open_upload(tmp_path, s3_s
         blob_id, _ = generate_blob(size)
         with pytest.raises(ClusterUnavailableError, match="its blob ID has digest="):
             await shard.upload_blobs({blob_id: bytes(size)}, timeout_s=3)
-        await wait_until_async(lambda: not s3_server.list_open_multipart_uploads())
-        assert not s3_server.list_keys(shard.config.cluster_id)
+        cluster_id = shard.config.cluster_id
+        await wait_until_async(lambda: not s3_server.list_open_multipart_uploads(cluster_id))
+        assert not s3_server.list_keys(cluster_id)
 
 
 @run_in_event_loop
@@ -116,10 +117,10 @@ async def test_abort_closes_an_upload_that_the_server_lists_as_open(s3_server):
     blob_id, data = generate_blob(6 * MIB)
     writer = ObjectWriter(open_bucket(s3_server.config, "aborted/0"), "key", blob_id, len(data))
     await writer.write_chunks([memoryview(data)[:MIB]])
-    await wait_until_async(s3_server.list_open_multipart_uploads)
+    await wait_until_async(lambda: s3_server.list_open_multipart_uploads("aborted"))
     await writer.abort_blob()
     assert "aborted" in str(await writer.task)
-    assert not s3_server.list_open_multipart_uploads()
+    assert not s3_server.list_open_multipart_uploads("aborted")
     assert not s3_server.list_keys("aborted")
 
 

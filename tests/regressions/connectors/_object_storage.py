@@ -12,6 +12,7 @@ import threading
 import time
 from pathlib import Path
 
+from _port_locks import try_lock_port
 from obstore.store import S3Store
 
 import caravel
@@ -32,7 +33,8 @@ def find_free_ports(port_count):
     ports = []
     for port in random.SystemRandom().sample(PORT_RANGE, len(PORT_RANGE)):
         with contextlib.suppress(OSError), socket.create_server((HOST, port)):
-            ports.append(port)
+            if try_lock_port(port):
+                ports.append(port)
         if len(ports) == port_count:
             return ports
     raise RuntimeError(f"fewer than {port_count=} ports are free in {PORT_RANGE}")

@@ -65,6 +65,13 @@ def wait_until(predicate, timeout_s=60):
     return value
 
 
+def block_first_execution(marker_path):
+    """Create `marker_path`, and keep the task that created it running until its worker is killed."""
+    if not marker_path.exists():
+        marker_path.touch()
+        time.sleep(300)
+
+
 def count_lines(path):
     return len(path.read_text().splitlines()) if path.exists() else 0
 

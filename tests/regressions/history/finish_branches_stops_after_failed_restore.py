@@ -9,7 +9,14 @@ import os
 import sys
 import time
 
-from _common import IS_CONTROL, kill_workers, report_outcome, start_cluster, wait_until
+from _common import (
+    IS_CONTROL,
+    block_first_execution,
+    kill_workers,
+    report_outcome,
+    start_cluster,
+    wait_until,
+)
 
 import caravel
 
@@ -21,8 +28,7 @@ def read_input(path):
 
 @caravel.task
 def classify(data, directory):
-    (directory / "started").touch()
-    time.sleep(3)
+    block_first_execution(directory / "started")
     return len(data)
 
 

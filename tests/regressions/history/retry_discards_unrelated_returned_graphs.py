@@ -7,10 +7,17 @@ with it, is a returned graph with a checkpoint, and the client has already read 
 
 import os
 import sys
-import time
 import uuid
 
-from _common import IS_CONTROL, count_lines, kill_workers, report_outcome, start_cluster, wait_until
+from _common import (
+    IS_CONTROL,
+    block_first_execution,
+    count_lines,
+    kill_workers,
+    report_outcome,
+    start_cluster,
+    wait_until,
+)
 
 import caravel
 
@@ -35,8 +42,7 @@ def sample_pixels():
 
 @caravel.task
 def classify(pixels, directory):
-    (directory / "started").touch()
-    time.sleep(2)
+    block_first_execution(directory / "started")
     return len(pixels)
 
 

@@ -7,9 +7,15 @@ failure. Each retry then fails in the same two ways, and never computes the heal
 
 import os
 import sys
-import time
 
-from _common import IS_CONTROL, kill_workers, report_outcome, start_cluster, wait_until
+from _common import (
+    IS_CONTROL,
+    block_first_execution,
+    kill_workers,
+    report_outcome,
+    start_cluster,
+    wait_until,
+)
 
 import caravel
 
@@ -28,8 +34,7 @@ def measure_size(pixels):
 
 @caravel.task
 def classify(pixels, size, directory):
-    (directory / "started").touch()
-    time.sleep(2)
+    block_first_execution(directory / "started")
     return size
 
 

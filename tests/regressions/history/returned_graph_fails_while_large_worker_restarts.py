@@ -37,7 +37,8 @@ def main():
         wait_until(run.list_running_tasks)
         os.kill(large_worker.pid, signal.SIGKILL)
         if not IS_CONTROL:
-            cluster.restart_node(next(node.name for node in cluster.list_nodes() if node.is_leader))
+            leaders = wait_until(lambda: [node for node in cluster.list_nodes() if node.is_leader])
+            cluster.restart_node(leaders[0].name)
         time.sleep(WORKER_DOWNTIME_S)
         (directory / "start").touch()
         time.sleep(2)

@@ -9,6 +9,7 @@ import os
 import signal
 import time
 
+from _live_files import glob_paths
 from _support import (
     IS_CONTROL,
     TIMEOUT_S,
@@ -39,8 +40,8 @@ def damage_file(path):
 
 
 def list_files(node, kind):
-    pattern = "wal.?" if kind == "wal" else "snapshot*/**/*"
-    return [path for path in node.directory.glob(pattern) if path.is_file()]
+    pattern = "wal.?" if kind == "wal" else "snapshots/[0-9]*/*"
+    return [path for path in glob_paths(node.directory, pattern) if path.is_file()]
 
 
 with start_cluster() as (cluster, _), cluster.connect() as client:

@@ -16,6 +16,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from _live_files import glob_paths
 from _support import (
     IS_CONTROL,
     exit_with_verdict,
@@ -23,6 +24,7 @@ from _support import (
     run_command,
     start_cluster,
     stop_node,
+    wait_until,
 )
 
 import caravel
@@ -107,6 +109,8 @@ def check_lost_blob():
     with start_cluster(workers=0) as (cluster, _), cluster.connect() as client:
         run = client.submit(caravel.task(len).bind(os.urandom(1_000_000)))
         time.sleep(3)
+        for node in list_nodes(cluster, "store"):  # The third copy follows the submission.
+            assert wait_until(lambda node=node: glob_paths(node.directory, "blobs/v1/??/*"))
         for node in [] if IS_CONTROL else list_nodes(cluster, "store"):
             stop_node(cluster, node, signal.SIGTERM)
         for node in [] if IS_CONTROL else list_nodes(cluster, "store"):

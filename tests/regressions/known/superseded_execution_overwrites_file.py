@@ -22,7 +22,8 @@ ATOMIC_MODES = "atomic", "fork", "subprocess"
 CHILD_SOURCE = """
 import os, pathlib, sys, time, caravel
 pathlib.Path(f"{sys.argv[1]}.{os.getpid()}.pid").touch()
-time.sleep(2)
+while not pathlib.Path(sys.argv[1]).with_name("gate").exists():
+    time.sleep(0.02)
 with caravel.write_atomically(sys.argv[1]) as temporary_path:
     temporary_path.write_text(sys.argv[2])
 """
@@ -44,7 +45,8 @@ def run_writer(directory, mode, text):
 
 def write_map(directory, mode, text):
     Path(directory, f"{mode}.{os.getpid()}.pid").touch()
-    time.sleep(2)  # The computation.
+    while not Path(directory, "gate").exists():  # The computation.
+        time.sleep(0.02)
     path = Path(directory, mode)
     if mode in ATOMIC_MODES:
         with caravel.write_atomically(path) as temporary_path:
@@ -65,6 +67,7 @@ with start_cluster(slots=3) as (cluster, directory), cluster.connect() as client
     for pid in pids:
         os.kill(pid, signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
     try:
+        (directory / "gate").touch()
         cluster.add_worker(slots=3)
         run.result(TIMEOUT_S)
         modes = [mode for mode in MODES if mode in ATOMIC_MODES]

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 from _live_files import glob_paths
+from _port_locks import try_lock_port
 
 PORT_RANGE = range(27000, 28000)  # Above the ports of `LocalCluster`.
 IS_CONTROL = "--control" in sys.argv
@@ -45,7 +46,6 @@ class Cluster:
         self.cluster_file = self.directory / "cluster.toml"
         self.processes = {}
         self.cluster_ids = set()
-        self._port_locks = []
 
     def __enter__(self):
         return self
@@ -71,11 +71,8 @@ class Cluster:
             port = random.choice(PORT_RANGE)
             with socket.socket() as probe, contextlib.suppress(OSError):
                 probe.bind(("127.0.0.1", port))
-                # The abstract socket excludes concurrent scripts while the port is unbound.
-                port_lock = socket.socket(socket.AF_UNIX)
-                port_lock.bind(f"\0caravel-operations-{port}")
-                self._port_locks.append(port_lock)
-                addresses.append(f"127.0.0.1:{port}")
+                if try_lock_port(port):
+                    addresses.append(f"127.0.0.1:{port}")
         return addresses
 
     def _build_environment(self, cluster_file):
@@ -150,6 +147,15 @@ class Cluster:
     def list_replicas(self, cluster_file=None):
         result = self.run_command("shard", "--json", cluster_file=cluster_file, check=False)
         return json.loads(result.stdout or "[]")
+
+    def wait_for_leader(self, shard_index=0):
+        """Return the leader's row of `list_replicas`. During an election, no row is."""
+
+        def find_leader():
+            rows = [row for row in self.list_replicas() if row["shard_index"] == shard_index]
+            return next((row for row in rows if row["state"] == "leader"), None)
+
+        return wait_until(find_leader, 60, f"a leader of {shard_index=}")
 
     def is_healthy(self, cluster_file=None):
         rows = self.list_replicas(cluster_file)

@@ -12,6 +12,7 @@ import os
 import sys
 
 from _cluster import IS_CONTROL, Cluster, report_outcome, wait_until
+from _live_files import glob_paths
 from _machines import start_machines
 
 import caravel
@@ -32,6 +33,10 @@ def main():
         with caravel.connect(cluster.cluster_file) as client:
             small_run = client.submit(caravel.task(abs).bind(-7))
             client.submit(caravel.task(os.urandom).bind(200_000_000)).wait(60)
+            for machine in machines:  # The third copy follows the commit.
+                wait_until(
+                    lambda: glob_paths(machine.replica_directory, "blobs/v1/??/*"), 60, "a copy"
+                )
             cluster.wait_until_healthy()
             for machine in machines:
                 machine.stop_replica()

@@ -26,7 +26,7 @@ with Cluster() as cluster:
     wait_until(lambda: "draining" in cluster.run_command("nodes").stdout, 30, "the drain")
     for _ in range(10):
         if drain.poll() is None:
-            (leader,) = (row for row in cluster.list_replicas() if row["state"] == "leader")
+            leader = cluster.wait_for_leader()
             cluster.stop_process(leader["name"])
             cluster.start_replica(0, leader["replica_index"])
             cluster.wait_until_healthy()

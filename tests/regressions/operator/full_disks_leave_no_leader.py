@@ -26,9 +26,9 @@ CLIENT_SOURCE = """
 import os, sys, caravel
 with caravel.connect() as client:
     try:
-        for _ in range(int(sys.argv[1])):
+        for index in range(int(sys.argv[1])):
             run = client.submit([caravel.task(os.urandom).bind(6_000_000) for _ in range(8)])
-            run.wait(8)
+            run.wait(8 if index else 60)  # The first run also waits for the workers' start.
             print(run.id)
     except caravel.CaravelError as error:
         print(repr(error), file=sys.stderr)
@@ -44,7 +44,7 @@ def mount_disk(path):
 def fill_disks(cluster):
     environment = {**os.environ, "CARAVEL_CLUSTER": str(cluster.cluster_file)}
     command = [cluster.python, "-c", CLIENT_SOURCE, "2" if IS_CONTROL else "100"]
-    result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=180)
     print(f"completed_run_count={len(result.stdout.split())}; {result.stderr}")
     return result.stdout.split()
 

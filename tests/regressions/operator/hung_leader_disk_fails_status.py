@@ -48,8 +48,7 @@ def main():
             machine.start_replica()
         cluster.wait_until_healthy()
         cluster.start_worker()
-        states = [row["state"] for row in cluster.list_replicas()]
-        path = machines[states.index("follower" if IS_CONTROL else "leader")].replica_directory
+        path = machines[cluster.wait_for_leader()["replica_index"] - IS_CONTROL].replica_directory
         time.sleep(2)
         run_program("fsfreeze", "--freeze", path)
         try:

@@ -49,8 +49,7 @@ with Cluster() as cluster:
         while get_shard_index((run := client.submit(caravel.task(abs).bind(-7))).id) == 0:
             pass
         assert run.result(30) == 7
-        states = list_states(cluster)
-        leader = machines[states.index("leader")]
+        leader = machines[cluster.wait_for_leader(1)["replica_index"]]
         restarted, replaced = (machine for machine in machines if machine is not leader)
         restarted.stop_replica()
         restarted.copy_cluster_file()

@@ -56,7 +56,7 @@ def count_tiles(tiles, gate):
 def run_attempt(cluster, client, directory):
     tiles = list_tiles.bind()
     client.submit(count_tiles.bind(tiles, None)).result(60)
-    (leader,) = (node for node in cluster.list_nodes() if node.is_leader)
+    leader, *_ = wait_until(lambda: [node for node in cluster.list_nodes() if node.is_leader])
     process = psutil.Process(leader.pid)
     paused = [process, *process.children()] if "--pause" in sys.argv and not IS_CONTROL else []
     is_killed = not (IS_CONTROL or paused)
