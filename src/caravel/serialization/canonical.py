@@ -270,6 +270,8 @@ class ValuePickler(CanonicalPickler):
             self.definitions.append(value)
         else:
             self.object_types.add(value_type)
+            if issubclass(value_type, dict):
+                self._encoder.pickled_ids.add(id(value))
         if value_type.__name__ == "ndarray" and value_type.__module__ == "numpy":
             self.arrays.append(value)
             reduction = self.aliases and self.aliases.find_reduction(value)

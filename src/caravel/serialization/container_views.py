@@ -11,15 +11,21 @@ import operator
 import sys
 import types
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any, TypeVar
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.instances import (
+    PICKLING_METHOD_NAMES,
+    has_plain_instances,
+    reduce_without_hooks,
+)
 
 T = TypeVar("T")
 
 # The last two are partial only in the second call of `retry_with_detached_views`.
 PARTIAL_VIEW_TYPES: tuple[type, ...] = (
+    *(type(getattr(collections.OrderedDict(), name)()) for name in ("keys", "values", "items")),
     *(type({}.keys()), type({}.values())),
     *(type({}.items()), types.MappingProxyType),
 )
@@ -40,8 +46,38 @@ def reduce_dict_view(view: Any) -> Any:
 def reduce_partial_view(view: Any, has_pickled_dict: Callable[[object], bool]) -> Any:
     """The other half of the mapping must not be stored only because of its keys or values."""
     (mapping,) = gc.get_referents(view)
-    is_stored = type(mapping) is dict and has_pickled_dict(mapping)
+    is_stored = _can_create_view(type(mapping), type(view)) and has_pickled_dict(mapping)
     return reduce_dict_view(view) if is_stored else NotImplemented
+
+
+def _can_create_view(cls: type, view_type: type) -> bool:
+    """Return whether a mapping of type `cls` loads without its view, and has a method for it."""
+    if not issubclass(cls, dict):
+        return False
+    prefix, _, method_name = view_type.__name__.partition("_")
+    base = collections.OrderedDict if prefix == "odict" else dict
+    if method_name and getattr(cls, method_name) is not getattr(base, method_name):
+        return False
+    subclasses = (
+        item for item in cls.__mro__ if item.__module__ not in ("builtins", "collections")
+    )
+    return all(PICKLING_METHOD_NAMES.isdisjoint(vars(item)) for item in subclasses)
+
+
+def find_dict_owners(objects: Collection[object], dict_ids: set[int]) -> dict[int, object]:
+    """Return by its `id` the owner of each `__dict__` in `dict_ids`, which pickle copies."""
+    plain_types = {
+        cls
+        for cls in set(map(type, objects if dict_ids else ()))
+        if cls is types.SimpleNamespace or (cls.__dictoffset__ and has_plain_instances(cls))
+    }
+    return {
+        key: item
+        for item in (objects if plain_types else ())
+        if type(item) in plain_types
+        and (key := id(object.__getattribute__(item, "__dict__"))) in dict_ids
+        and reduce_without_hooks(item) is NotImplemented
+    }
 
 
 def _reduce_whole_view(view: Any) -> Any:

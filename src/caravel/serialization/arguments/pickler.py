@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import gc
 import pickle
 import types
 import weakref
@@ -13,6 +14,11 @@ from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import has_base_class, is_frozen_dataclass
 from caravel.serialization.columns import Reduction
+from caravel.serialization.container_views import (
+    PARTIAL_VIEW_TYPES,
+    find_dict_owners,
+    reduce_dict_view,
+)
 from caravel.serialization.library_objects import find_stable_reducer
 from caravel.serialization.nan_objects import NanTable
 from caravel.serialization.pandas_blocks import BlockSeparator, uses_copy_on_write
@@ -60,6 +66,8 @@ class ArgumentPickler(CodePickler):
         self._tensor_reducer: TensorReducer | None = None
         self._viewed_dicts: dict[int, object] = {}  # By `id`, those whose views were detached.
         self._later_dict_ids: set[int] = set()  # Of those that follow their views in the pickle.
+        self._mapping_ids: set[int] = set()  # Of the mappings of all views.
+        self._dict_owners: dict[int, object] = {}  # By the `id` of a viewed `__dict__`.
         self._storages: dict[int, object] = {}  # Those that may be on the memory of an array.
         self._nans: NanTable | None = None
         self._set_reducer: SetReducer | None = None
@@ -135,6 +143,10 @@ class ArgumentPickler(CodePickler):
         cls: type = type(value)
         if cls is Reduction:
             return value.reduction
+        if cls in PARTIAL_VIEW_TYPES:
+            self._mapping_ids.add(key := id(gc.get_referents(value)[0]))
+            if key in self._dict_owners:
+                return reduce_dict_view(value)[0], (Reduction(vars, (self._dict_owners[key],)),)
         if is_torch_type(cls):
             if self._aliases and (reduction := self._aliases.find_reduction(value)):
                 return reduction
@@ -173,11 +185,15 @@ class ArgumentPickler(CodePickler):
 
     def _pickle_parts(self, value: object) -> tuple[bytes, list[Any]]:
         result = self._dump_argument(value)
-        if self._viewed_dicts:
+        if self._viewed_dicts or self._mapping_ids:
             self._later_dict_ids = self._viewed_dicts.keys() & self.objects.keys()
-            result = self._dump_argument(value) if self._later_dict_ids else result
+            dict_ids = (self._mapping_ids & self.objects.keys()) - self._replacements.keys()
+            self._dict_owners = find_dict_owners(self.objects.values(), dict_ids)
+            if self._later_dict_ids or self._dict_owners:
+                result = self._dump_argument(value)
             self.objects |= self._viewed_dicts  # Another argument or a global may be that dict.
             self._viewed_dicts, self._later_dict_ids = {}, set()
+            self._dict_owners, self._mapping_ids = {}, set()
         return result
 
     def _dump_argument(self, value: object) -> tuple[bytes, list[Any]]:

@@ -22,6 +22,10 @@ The key None stands for an object's `__dict__`.
 """
 
 _KEY_TYPES = (str, int)
+# In a function's state, each of these loads with the one object that it refers to.
+_REFERENCE_TYPES = frozenset(
+    {types.CellType, types.MappingProxyType, type({}.keys()), type({}.values()), type({}.items())}
+)
 
 
 class GlobalPaths:
@@ -55,8 +59,8 @@ def _get_items(value: Any) -> Any:
     cls: type = type(value)
     if cls in (dict, list, tuple):
         return value
-    if cls is types.CellType:
-        return gc.get_referents(value)  # Its content, unless it is empty.
+    if cls in _REFERENCE_TYPES:
+        return gc.get_referents(value)  # A view's mapping, or a cell's content unless it is empty.
     return object.__getattribute__(value, "__dict__") if _has_only_attributes(cls) else ()
 
 

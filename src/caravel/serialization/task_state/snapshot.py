@@ -72,6 +72,7 @@ _TRAVERSABLE_TYPES = SCALAR_TYPES | {
     *(collections.OrderedDict, collections.defaultdict, collections.deque, functools.partial),
     *(types.CellType, types.MethodType, types.BuiltinFunctionType, threading.local),
     *(types.SimpleNamespace, types.MappingProxyType),
+    *(type({}.keys()), type({}.values()), type({}.items())),
     getattr(builtins, "frozendict", dict),  # Added in Python 3.15.
 }
 _LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
