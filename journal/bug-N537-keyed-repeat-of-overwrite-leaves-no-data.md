@@ -7,6 +7,24 @@
 
 **Cause.** The library empties the target while it builds the graph, before Caravel is called. The key then selects the first run.
 
-**Still open.** No fix was built, for lack of time. The deletion cannot be prevented, so a fix has to notice it, and write again or raise an error.
+**Fix.** On a repeat, the client looks at the targets (`graph/dask_overwrites.py`). One is emptied if a Parquet directory has no file, or
+a Zarr group has none of the chunks that the graph writes. The graph then runs again, under a key that is derived from the earlier run's
+ID (`client/keyed_rewrites.py`), so later and concurrent repeats find that run. A local array whose metadata is older than the run was
+not replaced, and only has fill values. An unfinished or failed run counts only if its directory marker is gone. If the graph also reads
+what it writes, or has a Zarr or Parquet target that kept its data, a second run could apply an update twice. That raises an error.
 
-**Tests.** `tests/regressions/state/keyed_repeat_of_overwrite_leaves_no_data.py`, an expected failure.
+A repeat of `to_zarr(append_dim=...)` has another region, so it already raised `IdempotencyKeyError`. But xarray has extended the arrays
+by then, and the message now says so.
+
+**Tests.** `tests/regressions/state/keyed_repeat_of_overwrite_leaves_no_data.py`, `tests/integration/test_dask_keyed_writes.py`, and
+`tests/integration/test_dask_bucket_writes.py`.
+
+**Cost.** Such a key has more than one run. The graph has no record of `overwrite=True`, so a repeat also writes again if the user has
+removed the output, or if a write to a bucket had only fill values; beside another target, that case gets the error. A repeat makes one
+request for each earlier rewrite, and tests chunks for existence until it finds one. The time was not measured.
+
+## Still open
+
+A bucket has no marker, so an unfinished run that has lost its chunks looks like one that has written none. The repeat returns that run,
+because the documented retry of `submit` must not start a second one. No fix was built for this form.
+`test_keyed_repeat_of_an_unfinished_overwrite_writes_again` is the expected failure.

@@ -1,8 +1,10 @@
 """Unsynchronized writers may write parts of one Zarr chunk in a bucket."""
 
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import dask
 import dask.array as da
 import obstore.store
 import pytest
@@ -10,6 +12,7 @@ import zarr
 
 from tests.integration.test_dask_storage import write_column
 from tests.s3_server import BUCKET_NAME, S3Server
+from tests.support import wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -84,3 +87,36 @@ def test_obstore_with_disabled_conditions_gets_a_plain_put(store):
     target = zarr.create_array(store, shape=(2, 2), chunks=(2, 2), dtype=int)
     write_column(zarr.storage.ObjectStore(bucket), 1)
     assert target[:].tolist() == [[0, 1]] * 2
+
+
+def build_overwrite(store):
+    target = zarr.create_array(store, name="rain", shape=4, chunks=2, dtype=float, overwrite=True)
+    return target, da.store(da.ones(4, chunks=2), target, False, compute=False)
+
+
+def test_keyed_repeat_of_an_overwrite_writes_again(client, store):
+    for _ in range(2):
+        target, write = build_overwrite(store)
+        (run := client.submit(write, idempotency_key=str(store)[-100:])).result(120)
+        assert client.submit(write, idempotency_key=str(store)[-100:]).id == run.id
+        assert target[:].all()
+
+
+def wait_for_file(path):
+    while not path.exists():
+        time.sleep(0.05)
+
+
+@pytest.mark.xfail(strict=True, reason="N537: a bucket has no marker of an unfinished run")
+def test_keyed_repeat_of_an_unfinished_overwrite_writes_again(client, store, tmp_path):
+    try:
+        for _ in range(2):
+            target, write = build_overwrite(store)
+            outputs = write, dask.delayed(wait_for_file, pure=True)(tmp_path / "released")
+            run = client.submit(outputs, idempotency_key=str(store)[-100:])
+            if not run.is_repeat:
+                wait_until(lambda target=target: target[:].all())
+    finally:
+        (tmp_path / "released").touch()
+    run.result(120)
+    assert target[:].all()

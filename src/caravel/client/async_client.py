@@ -2,13 +2,14 @@
 
 import asyncio
 import collections
+import functools
 import itertools
 import math
 import sys
 from collections.abc import Generator, Mapping
 from datetime import datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NoReturn, Self
+from typing import TYPE_CHECKING, Any, NoReturn, Self, cast
 
 from msgspec.structs import replace
 
@@ -31,7 +32,12 @@ from caravel.configuration.cluster_file import (
     resolve_cluster_file,
 )
 from caravel.protocol.client_messages import ListRuns, RerunReason, RunInfo, RunStatus
-from caravel.protocol.errors import CaravelError, ClusterUnavailableError, InvalidArgumentError
+from caravel.protocol.errors import (
+    CaravelError,
+    ClusterUnavailableError,
+    IdempotencyKeyError,
+    InvalidArgumentError,
+)
 from caravel.protocol.identifiers import RunId, parse_run_id
 from caravel.protocol.pages import merge_run_pages
 from caravel.protocol.run_data_messages import RunImports
@@ -39,6 +45,12 @@ from caravel.protocol.usage_messages import ListUsage, UserUsage, merge_usage
 
 if TYPE_CHECKING:
     from caravel.graph.compiler import CompiledGraph
+    from caravel.graph.dask_adapter import CompiledDaskGraph
+
+_CHANGED_TARGET_MESSAGE = (
+    "Check the target first: while this graph was built, mode='w' or overwrite=True has emptied "
+    "it, and append_dim has extended it by a region without data"
+)
 
 DEFAULT_RUN_LIMIT = 100
 RUN_PAGE_SIZE = 1000
@@ -129,12 +141,21 @@ class AsyncClient:
 
     async def submit_compiled(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
         """A Dask graph's markers are removed unless a new run may need them."""
+        from caravel.client.keyed_rewrites import rewrite_emptied_targets
         from caravel.graph.dask_directories import remove_markers
 
         marker_paths = getattr(graph, "marker_paths", ())
+        has_targets = bool(getattr(graph, "write_targets", None))
         try:
             run = await self._submit_graph(graph, options)
+            if run.is_repeat and has_targets:
+                submit_graph = functools.partial(self._submit_graph, graph)
+                run = await rewrite_emptied_targets(
+                    self.router, run, cast("CompiledDaskGraph", graph), options, submit_graph
+                )
         except CaravelError as error:
+            if has_targets and isinstance(error, IdempotencyKeyError):
+                error.args = (f"{error}. {_CHANGED_TARGET_MESSAGE}",)
             if not (isinstance(error, ClusterUnavailableError) and error.run_id):
                 remove_markers(marker_paths)
             raise

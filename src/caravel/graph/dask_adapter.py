@@ -27,6 +27,7 @@ from caravel.graph.dask_editing import (
 )
 from caravel.graph.dask_locations import cache_array_locations
 from caravel.graph.dask_operands import OperandClassifier, is_writer_operand
+from caravel.graph.dask_overwrites import WriteTargets
 from caravel.graph.dask_partitions import PersistedPartition
 from caravel.graph.dask_runtime import run_steps
 from caravel.graph.dask_shuffles import replace_disk_shuffles
@@ -48,6 +49,7 @@ class CompiledDaskGraph(CompiledGraph):
     client_steps: ClientSteps | None = None
     marker_paths: Sequence[str] = ()  # Files that stay unless the run completes.
     file_systems: Sequence[Any] = ()  # Those through which workers write.
+    write_targets: WriteTargets = dataclasses.field(default_factory=WriteTargets)
 
 
 @pause_garbage_collection()
@@ -103,6 +105,7 @@ def compile_dask_graph(
         editor.inline_calls(lambda x: classifier.get_kind(x) is not None or is_writer_operand(x))
         replace_disk_shuffles(editor, classifier)
         reads = separate_updated_reads(editor, classifier)
+        side_effects.targets.has_updates = bool(reads.checkpoint_keys)
         reads.checkpoint_keys |= add_marker_barriers(
             editor, classifier, side_effects.markers, has_client
         )
@@ -132,6 +135,7 @@ def compile_dask_graph(
             client_steps=steps,
             marker_paths=marker_paths,
             file_systems=list(side_effects.file_systems.values()),
+            write_targets=side_effects.targets,
         )
 
     # Most graphs pickle, so only a failure is worth pickling each operand separately.

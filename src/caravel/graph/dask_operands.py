@@ -89,13 +89,13 @@ class FileWrite(NamedTuple):
 def is_writer_operand(operand: Any) -> bool:
     if is_fsspec_file(operand):
         return "w" in operand.mode
-    return _is_parquet_writer(operand) or (
+    return is_parquet_writer(operand) or (
         callable(operand)
         and (get_qualified_name(operand) == "numpy.save" or is_orc_writer(operand))
     )
 
 
-def _is_parquet_writer(operand: object) -> bool:
+def is_parquet_writer(operand: object) -> bool:
     return is_instance(operand, "dask.dataframe.io.parquet.core", "ToParquetFunctionWrapper")
 
 
@@ -105,7 +105,7 @@ def find_file_write(function: Any, values: list[Any]) -> FileWrite | None:
     if is_orc_writer(function):
         return FileWrite(locate_path(values[2], values[1]), True, values[2])
     for operand in function, *values:
-        is_directory = _is_parquet_writer(operand)
+        is_directory = is_parquet_writer(operand)
         if is_directory or (is_fsspec_file(operand) and "w" in operand.mode):
             return FileWrite(locate_path(operand.fs, operand.path), is_directory, operand.fs)
     return None

@@ -9,7 +9,14 @@ from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from caravel.graph.dask_directories import DirectoryMarkers, require_marker
 from caravel.graph.dask_editing import select_ancestors, unpack_call
 from caravel.graph.dask_locations import is_zarr_array, locate_array
-from caravel.graph.dask_operands import FileWrite, OperandClassifier, OperandKind, find_file_write
+from caravel.graph.dask_operands import (
+    FileWrite,
+    OperandClassifier,
+    OperandKind,
+    find_file_write,
+    is_parquet_writer,
+)
+from caravel.graph.dask_overwrites import WriteTargets
 from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
 from caravel.graph.dask_runtime import Step, is_process_local_store, store_chunk
 from caravel.graph.dask_shuffles import stabilize_grouper
@@ -44,6 +51,7 @@ class SideEffects:
     zarr_writes: ZarrWrites = dataclasses.field(default_factory=ZarrWrites)
     classifier: OperandClassifier = dataclasses.field(default_factory=OperandClassifier)
     markers: DirectoryMarkers = dataclasses.field(default_factory=DirectoryMarkers)
+    targets: WriteTargets = dataclasses.field(default_factory=WriteTargets)
     allows_writes: bool = True  # If not, a write raises `LocalStepError`.
     has_target_check: bool = False  # A task compares the writes to the targets that tasks open.
     file_systems: dict[int, Any] = dataclasses.field(default_factory=dict)  # Of writers, by `id`.
@@ -106,6 +114,8 @@ class StepBuilder:
             return writes.add_region(self._input_keys[~target.index], region)
         if Register in (type(target), type(index)):
             return writes.add_region(id(target), region)
+        if type(region) is not Register:
+            self._side_effects.targets.add_zarr_write(target, index, region)
         if is_unlocked_zarr_write(target, keywords.get("lock")):
             writes.add_write(target, index, region)
         elif not is_zarr_array(target) and any(map(is_zarr_array, iterate_parts(target))):
@@ -145,6 +155,8 @@ class StepBuilder:
             raise _build_local_step_error(function)
         if write is not None:
             self._add_write(function, write)
+            for writer in filter(is_parquet_writer, operands):
+                self._side_effects.targets.parquet_writers[write.location] = writer
         if (kind := get_kind(function)) is OperandKind.STORE:
             keywords = dict(zip(reversed(keyword_names), reversed(values), strict=False))
             regions = self._record_store(values[1], values[2], keywords)

@@ -33,7 +33,7 @@ class ZarrWrites:
 
     def add_write(self, target: Any, index: tuple[slice, ...], region: Any) -> None:
         written_indices = self._chunk_indices[locate_array(target)]
-        chunk_indices = list(itertools.product(*_list_chunk_indices(target, region, index)))
+        chunk_indices = list(itertools.product(*list_chunk_indices(target, region, index)))
         if not written_indices.isdisjoint(chunk_indices):
             raise _build_shared_chunk_error(target)
         written_indices.update(chunk_indices)
@@ -72,8 +72,8 @@ def check_zarr_write(
             if is_partial_write(target, index, region):
                 raise _build_shared_chunk_error(target)
         elif other_region != region:
-            own_axes = _list_chunk_indices(target, region, index)
-            other_axes = _list_chunk_indices(target, other_region, ())
+            own_axes = list_chunk_indices(target, region, index)
+            other_axes = list_chunk_indices(target, other_region, ())
             if not any(map(set.isdisjoint, own_axes, other_axes)):
                 raise _build_shared_chunk_error(target)
 
@@ -103,7 +103,7 @@ def is_partial_write(target: Any, index: Iterable[slice], region: Any) -> bool:
     return False
 
 
-def _list_chunk_indices(target: Any, region: Any, index: Iterable[slice]) -> list[set[int]]:
+def list_chunk_indices(target: Any, region: Any, index: Iterable[slice]) -> list[set[int]]:
     """Return, for each axis, the Zarr chunks that `target[region][index]` overlaps."""
     slices = iter(index)
     chunk_indices = []

@@ -1,4 +1,3 @@
-# known-issue: N537
 # marks: slow
 # case: zarr
 # case: parquet
