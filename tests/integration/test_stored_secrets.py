@@ -9,7 +9,9 @@ import pytest
 
 import caravel
 from caravel.configuration.cluster_file import load_cluster_config
+from caravel.serialization.context.option_credentials import is_private_option
 from caravel.serialization.modules.package_data import _read_package_data
+from caravel.serialization.values import serialize_value
 
 
 @pytest.mark.parametrize("padding_size", [0, 2_000_000])
@@ -121,3 +123,98 @@ def test_file_system_has_a_shell_credential_only_if_it_is_passed(cluster, is_pas
         options = json.loads(credentials["FSSPEC_FILE"]) | {"token": "from-shell"}
     expected = [options | {"auto_mkdir": True}, options, options | {"token": "explicit"}]
     assert json.loads(output) == expected
+
+
+SHELL_SECRET_PREAMBLE = """
+import json, os, sys, caravel, fsspec
+from caravel.graph.compiler import compile_outputs
+
+def compute_without_secret(node):
+    graph = compile_outputs(node)
+    blobs = graph.plan.inline_blobs | graph.stored_blobs
+    assert b"-".join([b"from", b"shell"]) not in b"".join([graph.plan.arguments, *blobs.values()])
+    with caravel.connect(sys.argv[1]) as client:
+        run = client.submit(node, environment_variables=json.load(sys.stdin))
+        print(json.dumps(run.result(120)))
+"""
+
+
+def run_script(cluster, source, shell_variables, is_passed=False):
+    output = subprocess.check_output(
+        [sys.executable, "-c", SHELL_SECRET_PREAMBLE + source, cluster.cluster_file],
+        input=json.dumps(shell_variables if is_passed else {}),
+        env=os.environ | shell_variables,
+        text=True,
+    )
+    return json.loads(output)
+
+
+MERGED_OPTIONS_SCRIPT = """
+configured = fsspec.config.conf["file"]["client_kwargs"]
+changes = {"region": "b"}, {"password": "explicit"}
+file_systems = [fsspec.filesystem("file", client_kwargs=configured | item) for item in changes]
+read_options = caravel.task(lambda items: [x.storage_options["client_kwargs"] for x in items])
+compute_without_secret(read_options.bind(file_systems))
+"""
+
+
+@pytest.mark.parametrize("is_passed", [False, True])
+def test_merged_options_have_a_shell_credential_only_if_it_is_passed(cluster, is_passed):
+    options = {"password": "from-shell", "region": "a"}
+    variables = {"FSSPEC_FILE": json.dumps({"client_kwargs": options})}
+    assert run_script(cluster, MERGED_OPTIONS_SCRIPT, variables, is_passed) == [
+        (options if is_passed else {}) | {"region": "b"},
+        options | {"password": "explicit"},
+    ]
+
+
+BYTES_ENVIRON_SCRIPT = """
+from os import environb
+get_variable = environb.get
+
+@caravel.task
+def read_variables(argument):
+    return [get(b"CROP_NAME").decode() for get in (environb.get, get_variable, argument.get)]
+
+compute_without_secret(read_variables.bind(environb))
+"""
+
+
+def test_reference_to_environb_sends_only_the_named_variables(cluster):
+    variables = {"CROP_NAME": "maize", "DATABASE_PASSWORD": "from-shell"}
+    assert run_script(cluster, BYTES_ENVIRON_SCRIPT, variables) == ["maize"] * 3
+
+
+def test_returned_environb_has_no_variables(client):
+    assert client.submit(caravel.task(lambda: os.environb).bind()).result(60) is os.environb
+
+
+RASTERIO_SCRIPT = """
+import rasterio
+with rasterio.Env():
+    assert "AWS_SESSION_TOKEN" in rasterio.env.getenv()
+    read_token = caravel.task(lambda: rasterio.env.getenv().get("AWS_SESSION_TOKEN"))
+    compute_without_secret(read_token.bind())
+"""
+
+
+def test_rasterio_does_not_send_the_legacy_token_variable(cluster):
+    pytest.importorskip("rasterio"), pytest.importorskip("boto3")
+    variables = dict.fromkeys(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"], "dummy")
+    variables |= {"AWS_SECURITY_TOKEN": "from-shell", "AWS_EC2_METADATA_DISABLED": "true"}
+    assert run_script(cluster, RASTERIO_SCRIPT, variables) is None
+
+
+def test_session_token_that_is_sent_may_equal_the_legacy_variable(monkeypatch):
+    monkeypatch.setenv("AWS_SECURITY_TOKEN", "a")
+    monkeypatch.setenv("AWS_SESSION_TOKEN", "a")
+    assert not is_private_option("rasterio.env.AWS_SESSION_TOKEN", "a", {b"AWS_SECURITY_TOKEN"})
+
+
+@pytest.mark.xfail(strict=True, reason="N683: an output keeps the options of a file system")
+def test_output_has_no_credential_of_the_workers_shell(monkeypatch):
+    fsspec = pytest.importorskip("fsspec")
+    monkeypatch.setenv("FSSPEC_FILE_TOKEN", "from-shell")
+    monkeypatch.setitem(fsspec.config.conf, "file", {"token": "from-shell"})
+    file_system = fsspec.filesystem("file", skip_instance_cache=True)
+    assert b"from-shell" not in b"".join(serialize_value(file_system))

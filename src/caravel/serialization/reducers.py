@@ -4,6 +4,7 @@ import contextvars
 import enum
 import functools
 import operator
+import os
 import pkgutil
 import sys
 import types
@@ -50,6 +51,12 @@ def _reduce_process_singleton(value: object) -> Any:
     if module is None or operator.attrgetter(attribute_path)(module) is not value:
         return NotImplemented
     return pkgutil.resolve_name, (f"{module_name}:{attribute_path}",)
+
+
+def _reduce_bytes_environ(value: object) -> Any:
+    """A copy would have every variable of this process, also the private ones."""
+    is_own = value is getattr(os, "environb", None)  # Windows has none.
+    return (pkgutil.resolve_name, ("os:environb",)) if is_own else NotImplemented
 
 
 def is_process_singleton(value: object) -> bool:
@@ -231,6 +238,7 @@ REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
     **NATIVE_CALLABLE_REDUCERS,
     **STORAGE_REDUCERS,
     **ANNOTATION_REDUCERS,
+    **dict.fromkeys(["_Environ", "_ObservedBytesEnviron"], _reduce_bytes_environ),
 }
 # Arguments keep the ID, with which the tasks of an executor share one open file.
 OUTPUT_REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {

@@ -14,6 +14,7 @@ _CREDENTIAL_NAME = re.compile(
     r"|auth(?:orization)?|cookies?|headers|credentials?|connection_string)(?:$|[._-])",
     re.IGNORECASE,
 )
+_MISSING = object()
 
 
 def is_private_option(option_name: str, value: object, private_names: Collection[bytes]) -> bool:
@@ -24,6 +25,9 @@ def is_private_option(option_name: str, value: object, private_names: Collection
     key = option_name.rpartition(".")[2]
     if isinstance(value, str) and os.fsencode(key) in private_names:  # As rasterio copies them.
         return os.environ.get(key) == value
+    if key == "AWS_SESSION_TOKEN" and b"AWS_SECURITY_TOKEN" in private_names:  # Its former name.
+        variables = get_process_variables()
+        return variables.get(key) != value == variables.get("AWS_SECURITY_TOKEN")
     if type(value) in (dict, bool) or not _CREDENTIAL_NAME.search(option_name):
         return False
     module_name = next((item for item in _PARSERS if option_name.startswith(f"{item}.")), None)
@@ -59,20 +63,50 @@ def reduce_file_system(file_system: Any) -> Any:
     variable_options = parse_fsspec_variables(config, get_process_variables())
     items = _iterate_options(config.apply_config(cls, {}, variable_options), "")
     credentials = [item for item in items if _CREDENTIAL_NAME.search(item[0])]
-    omitted_keys, sources = set(), [options, *_list_source_options(cls, options)]
+    sources, kept_options = [options, *_list_source_options(cls, options)], dict(options)
+    omitted_paths: list[tuple[Any, ...]] = []
     for key, value in config.apply_config(cls, {}).items():
         # fsspec passes the configured object itself. An equal one is the program's own argument.
-        own_ids = {id(x) for item in sources for _, x in _iterate_options(item.get(key), key)}
-        items = _iterate_options(value, f".{key}")
-        if (
-            any(id(x[1]) in own_ids and x in credentials for x in items)
-            and options.get(key) == value
-        ):
-            omitted_keys.add(key)
-    if not omitted_keys:
+        paths = [
+            path
+            for path, item in _iterate_paths(value, (key,))
+            if ("".join(f".{x}" for x in path), item) in credentials
+            and any(_get_option(source, path) is item for source in sources)
+        ]
+        if paths and options.get(key) == value:
+            del kept_options[key]
+            continue
+        for path in paths:  # The program has merged the configured dict with items of its own.
+            kept_options = _replace_option(kept_options, path, _MISSING)
+            omitted_paths.append(path)
+    if omitted_paths:
+        return create_file_system, (cls, arguments, kept_options, omitted_paths), *reduction[2:]
+    if len(kept_options) == len(options):
         return NotImplemented
-    options = {key: value for key, value in options.items() if key not in omitted_keys}
-    return reduction[0], (cls, arguments, options), *reduction[2:]
+    return reduction[0], (cls, arguments, kept_options), *reduction[2:]
+
+
+def create_file_system(
+    cls: Any, arguments: Any, options: dict[str, Any], omitted_paths: list[tuple[Any, ...]]
+) -> Any:
+    """fsspec does not merge its configuration into a dict that is passed."""
+    configured_options = sys.modules["fsspec.config"].apply_config(cls, {})
+    for path in omitted_paths:
+        options = _replace_option(options, path, _get_option(configured_options, path))
+    return cls(*arguments, **options)
+
+
+def _get_option(options: Any, path: tuple[Any, ...]) -> Any:
+    for key in path:
+        options = options.get(key, _MISSING) if type(options) is dict else _MISSING
+    return options
+
+
+def _replace_option(options: dict[str, Any], path: tuple[Any, ...], value: Any) -> dict[str, Any]:
+    """Return a copy of `options`. A `value` of `_MISSING` removes the option."""
+    if len(path) > 1:
+        value = _replace_option(options[path[0]], path[1:], value)
+    return {key: item for key, item in (options | {path[0]: value}).items() if item is not _MISSING}
 
 
 def _list_source_options(cls: Any, options: dict[str, Any]) -> list[dict[str, Any]]:
@@ -94,11 +128,15 @@ _PARSERS: dict[str, Callable[[Any, dict[str, str]], dict[str, Any]]] = {
 
 
 def _iterate_options(value: Any, name: str) -> Iterator[tuple[str, Any]]:
+    return ((".".join(map(str, path)), item) for path, item in _iterate_paths(value, (name,)))
+
+
+def _iterate_paths(value: Any, path: tuple[Any, ...]) -> Iterator[tuple[tuple[Any, ...], Any]]:
     if type(value) is not dict:
-        yield name, value
+        yield path, value
         return
     for key, item in value.items():
-        yield from _iterate_options(item, f"{name}.{key}")
+        yield from _iterate_paths(item, (*path, key))
 
 
 def _normalize_name(name: str) -> str:
