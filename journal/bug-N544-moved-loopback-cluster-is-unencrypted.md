@@ -18,15 +18,19 @@ Only `caravel init` decides on TLS, and only `caravel worker --host` checked lat
 `caravel shard grow`, `replace` and `init` refuse an address outside loopback for such a cluster. docs/security.md has the steps that turn
 on encryption for an existing cluster, which the test follows.
 
-## Still open
+A move is an edit of `cluster.toml`, after which the file equals that of a cluster with `--no-tls`. So a replica's directory gets the empty file
+`loopback-only` at its creation and at each start on loopback without TLS. With that file, the replica refuses other addresses without TLS.
 
-A move is an edit of `cluster.toml`, after which the file equals that of a cluster with `--no-tls`. So the nodes start, with a warning, and
-the move's procedure has the step. A replica could compare the file with the addresses in its log, and refuse to start. That was not built.
+The log cannot tell, since it lacks the founding addresses. A key in `cluster.toml` would miss existing clusters, and 0.4.0 would refuse the file.
+
+## Limit
+
+A directory of 0.4.0 has no record of its addresses. If it is moved before its first start under 0.5.0, it gets only the warning, and the changelog says so.
 
 ## Test
 
-`tests/regressions/operator/moved_loopback_cluster_is_unencrypted.py`. Its case `move` is an expected failure.
+`tests/regressions/operator/moved_loopback_cluster_is_unencrypted.py`, `tests/unit/test_loopback_marker.py`.
 
 ## Cost
 
-A loopback cluster that is to grow without TLS must be stopped and moved first.
+A loopback cluster that is to grow or move without TLS must be stopped and moved, and that file deleted in each replica's directory.

@@ -87,3 +87,17 @@ async def test_full_replica_that_the_majority_needs_holds_commits(monkeypatch, t
     with contextlib.closing(shard.monitor) as monitor:
         await shard.wait_for_measurement()
         assert monitor.must_hold_commits(0)
+
+
+@run_in_event_loop
+async def test_measurement_of_a_silent_replica_expires(monkeypatch, tmp_path):
+    monkeypatch.setattr(disk_monitor, "MAX_REPORTED_AGE_S", 3600.0)
+    shard = MonitoredShard(monkeypatch, tmp_path, [9000, 9000, 100])
+    with contextlib.closing(shard.monitor):
+        await shard.wait_for_measurement()
+        shard.links[2].free_mib = None
+        await shard.wait_for_measurement()
+        assert [disk.free_size // MIB for disk in shard.rounds[-1]] == [9000, 9000, 100]
+        monkeypatch.setattr(disk_monitor, "MAX_REPORTED_AGE_S", 0.0)
+        await shard.wait_for_measurement()
+        assert [disk.free_size // MIB for disk in shard.rounds[-1]] == [9000, 9000]

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.raft.directory import initialize_raft_directory
+from caravel.store.loopback_marker import record_loopback_marker
 
 
 def build_shard_identity(config: ClusterConfig, shard_index: int) -> str:
@@ -15,3 +16,4 @@ def initialize_replica(
 ) -> None:
     """Create the directory of one replica of a new shard."""
     initialize_raft_directory(directory, build_shard_identity(config, shard_index))
+    record_loopback_marker(config, directory)

@@ -17,6 +17,7 @@ from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import KIB
 from caravel.store.blobs.process.parent import BlobProcess
 from caravel.store.endpoints import ReplicaEndpoints
+from caravel.store.loopback_marker import check_loopback_marker, record_loopback_marker
 from caravel.store.replica import Replica
 from caravel.store.snapshot_files import HISTORY_FILE_NAME
 from caravel.transport.listener import Listener
@@ -49,6 +50,7 @@ def run_store_node(
             await listener.start(config.shards[shard_index][replica_index], is_local)
             replica = Replica(config, shard_index, replica_index, directory, listener, blobs)
             await replica.start()
+            record_loopback_marker(config, directory)
             if not is_local:
                 replica.raft.delay_unverified_votes()
             ReplicaEndpoints(replica, lifetime).add_channels(listener)
@@ -60,6 +62,7 @@ def run_store_node(
         return replica
 
     verify_node_certificate(config.credentials)
+    check_loopback_marker(config, directory)
     limit_heap_fragmentation()
     os.umask(0o077)  # The files hold users' code, outputs and environment variables.
     with contextlib.suppress(OSError):  # The replica's start reports an unusable directory.

@@ -1,5 +1,5 @@
 # case: commands
-# case: move known-issue: N544
+# case: move
 # marks: slow
 """A cluster that was created on loopback, and so without TLS, gets replicas at other addresses.
 
@@ -11,7 +11,7 @@ The host `127.1` stands for another machine: it is this one, but Caravel takes i
 import shutil
 import sys
 
-from _cluster import Cluster, read_config, report_outcome, write_config
+from _cluster import Cluster, read_config, report_outcome, wait_until, write_config
 
 import caravel
 
@@ -32,13 +32,19 @@ def check_move(cluster, addresses):
     config = read_config(cluster.cluster_file) | {"shards": shards, "address_version": 1}
     write_config(cluster.cluster_file, config)
     cluster.start_replicas()
-    try:
-        cluster.wait_until_healthy()
-    except (AssertionError, RuntimeError, TimeoutError):
-        output = cluster.read_output("store-0-0")
-        assert "Error" in output and "TLS" in output
-        return report_outcome("a refusal", output, True)
-    return report_outcome("a refusal", "the replicas serve without TLS", False)
+    processes = list(cluster.processes.values())
+
+    def have_replicas_exited():
+        return all(process.poll() is not None for process in processes)
+
+    wait_until(lambda: have_replicas_exited() or cluster.is_healthy(), 120, "a start or a refusal")
+    if not have_replicas_exited():
+        return report_outcome("a refusal", "the replicas serve without TLS", False)
+    output = cluster.read_output("store-0-0")
+    enable_encryption(cluster, addresses)
+    cluster.start_replicas()
+    cluster.wait_until_healthy()
+    return report_outcome("a refusal", repr(output), "turn on encryption" in output)
 
 
 def main():

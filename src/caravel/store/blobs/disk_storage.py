@@ -182,7 +182,8 @@ class DiskStorage:
                 self.on_table_loss()
 
     def _write_group(self, group: dict[BlobId, memoryview]) -> None:
-        self._files.check_free_space(sum(map(len, group.values())), group)
+        # SQLite writes the rows to its write-ahead log, and then again to the table.
+        self._files.check_free_space(2 * sum(map(len, group.values())), group)
         self._table.write_blobs(group)
 
     def _verify_row(self, blob_id: BlobId) -> int | None:

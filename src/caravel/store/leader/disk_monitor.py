@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import shutil
+import time
 from collections.abc import Callable, Sized
 from pathlib import Path
 
@@ -23,6 +24,7 @@ from caravel.transport.credentials import Credentials
 
 MEASUREMENT_INTERVAL_S = 0.2
 MEASUREMENT_TIMEOUT_S = 1.0
+MAX_REPORTED_AGE_S = 10.0  # `on_measurement` omits a replica that has been silent for longer.
 # Each log byte since a measurement counts this many times, because the replica's history and
 # snapshots take space concurrently. The log therefore grows in ever smaller steps near the limit.
 UNMEASURED_LOG_FACTOR = 8
@@ -43,6 +45,7 @@ class _Measurement:
     disk: DiskSpace | None = None  # A replica that does not answer keeps its last one.
     log_size: int = 0  # Of the entries that were proposed in this term before its request.
     is_current: bool = False  # Whether the last request was answered.
+    measured_at: float = dataclasses.field(default_factory=time.monotonic)
 
 
 class DiskMonitor:
@@ -142,7 +145,12 @@ class DiskMonitor:
                 self._links = links
                 await asyncio.gather(*map(self._measure_disk, links))
                 self._measurements = {link: self._measurements[link] for link in links}
-                disks = (measurement.disk for measurement in self._measurements.values())
+                min_time = time.monotonic() - MAX_REPORTED_AGE_S
+                disks = (
+                    item.disk
+                    for item in self._measurements.values()
+                    if item.is_current or item.measured_at > min_time
+                )
                 self._on_measurement([disk for disk in disks if disk is not None])
                 await asyncio.sleep(MEASUREMENT_INTERVAL_S)
 
