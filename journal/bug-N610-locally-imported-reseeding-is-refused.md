@@ -17,14 +17,16 @@ Seeding a generator to its previous state leaves no trace, and the search for se
 The search also follows a function's own imports, the callers' local variables, closures, defaults, containers, `partial` objects and the
 attributes of the user's objects. A bound seeding method of a generator counts as a call. The search stops at the first name that fits.
 
-## Limits
+## Given up
 
-It skips containers of over 256 items, and reads at most 4,096 members from globals and as many from local variables. Seeding by a library's
+The search skips containers of over 256 items, and reads at most 4,096 members from globals and as many from local variables. Seeding by a library's
 function, or by code that only a library's object or another thread holds, is still not found. That draw is refused, and a new generator for each run avoids it.
+Built for those forms: a trace in unused bits of the generator's state, which needs no search. It broke the repeat of a submission with an idempotency key
+([N553](bug-N553-unrelated-helper-disables-generator-check.md)).
 
 ## Test
 
-`tests/regressions/guards/locally_imported_reseeding_is_refused.py` and `test_only_a_call_of_seed_exempts_a_sent_generator`.
+`tests/regressions/guards/locally_imported_reseeding_is_refused.py` and `test_only_a_call_of_seed_exempts_a_sent_generator`, whose case with `methodcaller` is an expected failure.
 
 ## Cost
 

@@ -391,6 +391,11 @@ def test_generator_that_is_seeded_again_repeats_its_draws(client, create_generat
         ("settings.options.hook()", True),
         ("set_seed = RNG.seed; set_seed(0)", True),
         ("hooks = [functools.partial(RNG.seed, 0)]; hooks[0]()", True),
+        pytest.param(
+            "import operator; operator.methodcaller('seed', 0)(RNG)",
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="N610: a library's seeding is not found"),
+        ),
         ("set_seed = np.random.seed; set_seed(0)", False),
         ("draw = RNG.random", False),
         ("import sweep_settings as module; module.model", False),
