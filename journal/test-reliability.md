@@ -85,5 +85,9 @@ These were found by reading, and had not failed.
 | K50, `corrupt_blob_leaves_no_leader.py` | They assumed a third copy of a blob, which follows the commit. | They wait for it. |
 | Five scripts that stop a leader | They assumed that no election was in progress. | They wait for a leader. |
 | `full_disks_leave_no_leader.py` | The 8 s in which a run shows a full disk included the workers' start. | The first run has 60 s. |
+| `test_corruption_under_a_running_leader` | It globbed `**/*` in a replica that had just started. | `glob_paths` returns the same paths in the same order. |
+| `many_small_outputs_stall_on_bucket.py` | It took 133 s of its 170 on a busy machine, since its proxy slept under a lock, below its stated rate. | The proxy keeps a schedule. It took 114 s, and 0.4.0 still fails. |
 
 All 69 scripts that are strict expected failures also reached their verdicts with four at a time on two busy cores.
+The other scripts with a limit on their duration used at most two thirds of it at a load average of 80 on 32 cores.
+The earlier failure of `corrupt_log_deletes_only_history.py` remains unexplained: no node runs during its cleanup.

@@ -16,6 +16,7 @@ from caravel.store.snapshot_files import HISTORY_FILE_NAME
 from tests.faults.harness import faults
 from tests.faults.harness.graphs import Graph, Task
 from tests.faults.harness.scenario import wait_for_progress
+from tests.live_files import glob_paths
 from tests.support import wait_until
 
 
@@ -83,7 +84,7 @@ def test_corruption_under_a_running_leader(start_scenario, pattern):
     cluster.stop_nodes([name], signal.SIGTERM)
     cluster.start_nodes([name])
     scenario.transfer_leadership(name)
-    for path in sorted(cluster.get_directory(name).glob(pattern)):
+    for path in glob_paths(cluster.get_directory(name), pattern):
         # SQLite's -shm file is shared memory, which a disk never returns.
         if path.is_file() and not path.name.endswith("-shm"):
             faults.corrupt_file(path, generator, range_count=64)

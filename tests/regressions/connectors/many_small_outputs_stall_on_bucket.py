@@ -24,13 +24,16 @@ TIMEOUT_S = 170
 
 put_counts = collections.Counter()  # By key.
 rate_lock = threading.Lock()
+last_put_time = 0.0
 
 
 def intercept_request(handler):
+    global last_put_time
     if handler.command == "PUT":
-        with rate_lock:
-            time.sleep(1 / PUT_RATE_PER_S)
+        with rate_lock:  # A sleep under the lock would lower the rate on a busy machine.
+            last_put_time = put_time = max(last_put_time, time.monotonic()) + 1 / PUT_RATE_PER_S
             put_counts[handler.path.partition("?")[0]] += 1
+        time.sleep(max(put_time - time.monotonic(), 0))
     forward_unchanged(handler)
 
 
