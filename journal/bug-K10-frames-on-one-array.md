@@ -17,5 +17,6 @@
   supported interface detects the sharing.
 
 A tensor's storage inside a contiguous array, as from `torch.from_numpy`, now loads on that array within one argument, one output or the
-globals (`partly_fixed_state_of_tensor_views.py`). Such a value is pickled twice. Across two arguments, or an argument and a global, they are
-still copies, as is an array that covers only a part of a storage. No fix for those was tried.
+globals (`partly_fixed_state_of_tensor_views.py`). Such a value is pickled twice. Two arguments that share memory so are pickled together,
+and again at each `bind`: with 32 MB, one took 39 ms instead of 9 ms on a busy machine. Between an argument and a global they are still
+copies, as is an array that covers only a part of a storage. No fix for those two forms was tried.

@@ -66,6 +66,14 @@ def reduce_buffers(
     return reductions
 
 
+def find_inner_storages(storages: list[Any], arrays: list[Any]) -> list[Any]:
+    """Return those of `storages` that are inside a contiguous one of `arrays`."""
+    keys = [(key, item) for item in storages if (key := describe_buffer(item))]
+    bases = [item for item in arrays if type(item) is np.ndarray and item.flags.forc]
+    reductions = reduce_buffers((key for key, _ in keys), bases)
+    return [item for key, item in keys if key in reductions]
+
+
 def build_arrow_buffer(base: Array, offset: int, size: int) -> Any:
     data = base.ravel("K").view(np.uint8)[offset : offset + size]
     return importlib.import_module("pyarrow").py_buffer(data)

@@ -405,7 +405,8 @@ def _has_identity_hash(value: object) -> bool:
 
 
 def _wrap_buffer(data: memoryview) -> object:
-    return bytearray(data) if len(data) < MIN_OUT_OF_BAND_SIZE else pickle.PickleBuffer(data)
+    """`data` views a whole array. Collecting an exported view can crash (CPython gh-77894)."""
+    return bytearray(data) if len(data) < MIN_OUT_OF_BAND_SIZE else pickle.PickleBuffer(data.obj)
 
 
 @functools.cache

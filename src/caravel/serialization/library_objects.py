@@ -26,21 +26,22 @@ def load_storage(data: Any, dtype: Any, device: str) -> Any:
     """Copy `data`, because a storage that borrows its memory cannot be resized."""
     torch = importlib.import_module("torch")
     storage = torch.UntypedStorage(len(data))
-    _view_storage(storage)[:] = data
+    memoryview(_view_storage(storage)).cast("B")[:] = data
     if device != "cpu":
         storage = torch.UntypedStorage(len(data), device=device).copy_(storage)
     # `torch.load` also types an untyped storage, and the loaders of tensors rely on it.
     return torch.TypedStorage(wrap_storage=storage, dtype=dtype or torch.uint8, _internal=True)
 
 
-def _view_storage(storage: Any) -> memoryview:
+def _view_storage(storage: Any) -> Any:
+    """Return no `memoryview`: collecting an exported one can crash (CPython gh-77894)."""
     import ctypes
 
     if not storage.nbytes():
-        return memoryview(bytearray())
+        return bytearray()
     array: Any = (ctypes.c_ubyte * storage.nbytes()).from_address(storage.data_ptr())
     array.owner = storage
-    return memoryview(array).cast("B")
+    return array
 
 
 def _reduce_kd_tree(tree: Any) -> Any:

@@ -14,6 +14,7 @@ _IMMUTABLE_BASE_CLASSES = (
 )
 _IMMUTABLE_LIBRARY_CLASSES = frozenset(
     {("affine", "Affine"), ("fractions", "Fraction"), ("pandas", "NAType")}
+    | {("torch", name) for name in ("device", "dtype", "layout", "memory_format", "qscheme")}
 )
 
 

@@ -124,7 +124,7 @@ class TensorReducer:
             return False
         if tensor.is_nested or (storage := tensor.untyped_storage()).nbytes() <= tensor.nbytes:
             return False
-        if self._is_shared(storage):
+        if self._is_whole(storage):
             return False
         if tensor.numel():
             start, strides = tensor.storage_offset(), tensor.stride()
@@ -147,15 +147,36 @@ class TensorReducer:
     def _is_shared(self, storage: Any) -> bool:
         return self._shared_keys is None or storage._cdata in self._shared_keys
 
+    def _is_whole(self, storage: Any) -> bool:
+        return self._is_shared(storage)
+
     def _add_range(self, storage: Any, start: int, stop: int) -> None:
         self._ranges.setdefault(storage._cdata, (storage, []))[1].append((start, stop))
+
+
+class ArgumentTensorReducer(TensorReducer):
+    """Every storage is an object of the pickle, so that other values can be linked to it."""
+
+    def __init__(
+        self, whole_keys: Collection[int] | None, replace_hook: Callable[[Any], Any]
+    ) -> None:
+        """A slice is sent with its base if that is in `whole_keys`. None stands for all."""
+        super().__init__(None, replace_hook)
+        self._whole_keys = whole_keys
+        self.omitted_storages: dict[int, object] = {}  # By key, those of the separate slices.
+
+    def _is_whole(self, storage: Any) -> bool:
+        if self._whole_keys is None or storage._cdata in self._whole_keys:
+            return True
+        self.omitted_storages[storage._cdata] = storage
+        return False
 
 
 def find_storage(tensor: Any) -> Any:
     """Return the one object that stands for the memory of `tensor`, or None if it has none."""
     try:
         return tensor.untyped_storage()
-    except RuntimeError:  # It is sparse, or a subclass that wraps other tensors.
+    except (RuntimeError, ValueError):  # It is sparse, uninitialized, or wraps other tensors.
         return None
 
 

@@ -40,6 +40,15 @@ PROGRAMS = {
             grid = torch.zeros(2, 2, dtype=dtype)
             check_call("N188 two arguments", fill_row, grid[0], grid[:, 0])
 
+        for length in 4, 100_000:
+            line = torch.zeros(length)
+            check_call("N642 overlapping slices", fill_row, line[:2], line[1:3])
+            check_call("N642 slices in one argument", lambda pair: fill_row(*pair), [line[:2], line[1:3]])
+            check_call("N642 a slice and its base", lambda *pair: sum(fill_row(*pair)), line[:2], line)
+            check_call("N642 disjoint slices", fill_row, line[:2], line[2:4])
+        weights = torch.ones(4, 2, requires_grad=True)
+        check_call("N642 slice of a parameter", lambda row: (row.requires_grad, row.tolist()), weights[1])
+
         import numpy as np
         def create_views(length):
             pixels, tensor = np.zeros((3, length)), torch.zeros(length)
@@ -54,6 +63,8 @@ PROGRAMS = {
             for _ in range(2):
                 check_call("K10 from_numpy in globals", fill_views)
                 check_call("K10 from_numpy in an argument", fill_views, pairs := create_views(length))
+                for pair in create_views(length):
+                    check_call("K10 from_numpy in two arguments", lambda *pair: fill_views([pair]), *pair)
             nodes = caravel.task(fill_views).map([caravel.task(create_views).bind(length)] * 2 + [pairs] * 4)
             expected = [fill_views(create_views(length))] * 2 + [fill_views(pairs)] * 4
             report_case("K10 from_numpy in several tasks", expected, client.submit(nodes).result(), False)

@@ -54,7 +54,7 @@ def _link_to_capture(
     values: Sequence[Any], arguments: list[Any], capture: FunctionCapture, is_current: bool
 ) -> None:
     copies: _Copies = {}
-    has_state = has_global = has_buffers = False
+    has_state = has_global = has_buffers = has_storages = False
     frame_count = 0
     holders: _Copies = {}  # The arguments that hold an object of the function's state.
     for index, argument in enumerate(arguments):
@@ -74,6 +74,8 @@ def _link_to_capture(
                 has_state = True
             if argument.has_buffers:
                 has_buffers = True
+            if argument.fixed_storage_ids:
+                has_storages = True
             for object_ids in capture.global_paths.id_sets:
                 if id(value) in object_ids:
                     has_global = True
@@ -87,6 +89,8 @@ def _link_to_capture(
     has_state |= has_buffers or bool(capture.buffers)
     if has_buffers and len(copies) > 1:
         _add_buffer_owners(copies)
+    if has_storages and len(copies) > 1:
+        _add_tensor_storages(copies)
     joint_values = _find_sharing_values(copies) if len(copies) > 1 else ()
     links = _link_globals(copies, joint_values, capture) if has_global else None
     if links and joint_values and id(joint_values[0]) in links:
@@ -140,6 +144,23 @@ def _add_buffer_owners(copies: _Copies) -> None:
             owners = map(find_buffer_owner, _dereference(argument.arrays))
             owner_group = {id(item): item for item in owners if item is not None}
             copies[key] = value, argument, (*groups, owner_group)
+
+
+def _add_tensor_storages(copies: _Copies) -> None:
+    """A storage stays on the memory of a contiguous array only if one pickle has both."""
+    snapshots = {key: item for key, item in copies.items() if type(item[1]) is ArgumentSnapshot}
+    storages = [
+        groups[0][key]
+        for _, argument, groups in snapshots.values()
+        for key in argument.fixed_storage_ids
+        if key in groups[0]
+    ]
+    for key, (value, argument, groups) in snapshots.items():
+        if argument.arrays:
+            from caravel.serialization.buffer_views import find_inner_storages
+
+            inner_storages = find_inner_storages(storages, _dereference(argument.arrays))
+            copies[key] = value, argument, (*groups, {id(item): item for item in inner_storages})
 
 
 def _wraps_global_array(argument: ArgumentSnapshot, capture: FunctionCapture) -> bool:

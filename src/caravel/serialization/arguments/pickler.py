@@ -28,7 +28,7 @@ from caravel.serialization.set_layout import SetReducer, has_pickle_order
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.state_reducers import Call
-from caravel.serialization.tensors import HookFilter, TensorReducer, is_torch_type
+from caravel.serialization.tensors import ArgumentTensorReducer, HookFilter, is_torch_type
 
 MIN_SHARED_COLLECTION_LENGTH = 128
 _COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
@@ -63,7 +63,8 @@ class ArgumentPickler(CodePickler):
         self._parts: list[Any] = []
         self._part_indices: dict[int, int] = {}
         self._aliases: Any = None
-        self._tensor_reducer: TensorReducer | None = None
+        self._tensor_reducer: ArgumentTensorReducer | None = None
+        self._whole_keys: set[int] = set()  # Of the storages in which slices overlap.
         self._viewed_dicts: dict[int, object] = {}  # By `id`, those whose views were detached.
         self._later_dict_ids: set[int] = set()  # Of those that follow their views in the pickle.
         self._mapping_ids: set[int] = set()  # Of the mappings of all views.
@@ -78,6 +79,7 @@ class ArgumentPickler(CodePickler):
         self._set_calls: dict[int, Call | None] = {}  # By the `id` of a set in `objects`.
         self.objects: dict[int, object] = {}  # By `id`, those of the last argument, except scalars.
         self.arrays: list[weakref.ref[Any]] = []  # Those of the last argument.
+        self.fixed_storage_ids: list[int] = []  # Of those in `objects` that an array may share.
         self.has_buffers = False  # Whether `is_buffer_type` is true for one of `objects`.
         # Each entry holds its object, so that the `id` is not reused.
         self.checked_collections: dict[int, tuple[list[Any] | None, object]] = {}
@@ -99,7 +101,7 @@ class ArgumentPickler(CodePickler):
         buffers = self._collect_buffers() if arrays and self.has_buffers else {}
         if arrays and self._storages:
             buffers |= {id(item): item for item in self._storages.values()}
-        self._storages = {}
+        self.fixed_storage_ids, self._storages = list(map(id, self._storages.values())), {}
         if len(arrays) < 2 and not (overrides or buffers):
             return data, parts
         from caravel.serialization.array_memory import AliasTable
@@ -150,8 +152,9 @@ class ArgumentPickler(CodePickler):
         if is_torch_type(cls):
             if self._aliases and (reduction := self._aliases.find_reduction(value)):
                 return reduction
-            self._tensor_reducer = self._tensor_reducer or TensorReducer(
-                None, HookFilter(ReferenceCollector).replace_hook
+            self._tensor_reducer = self._tensor_reducer or ArgumentTensorReducer(
+                None if self._aliases or self._replacements else self._whole_keys,
+                HookFilter(ReferenceCollector).replace_hook,
             )
             if (reduction := self._tensor_reducer.reduce_value(value)) is not NotImplemented:
                 return reduction
@@ -185,6 +188,8 @@ class ArgumentPickler(CodePickler):
 
     def _pickle_parts(self, value: object) -> tuple[bytes, list[Any]]:
         result = self._dump_argument(value)
+        if self._whole_keys:
+            result = self._dump_argument(value)
         if self._viewed_dicts or self._mapping_ids:
             self._later_dict_ids = self._viewed_dicts.keys() & self.objects.keys()
             dict_ids = (self._mapping_ids & self.objects.keys()) - self._replacements.keys()
@@ -194,6 +199,7 @@ class ArgumentPickler(CodePickler):
             self.objects |= self._viewed_dicts  # Another argument or a global may be that dict.
             self._viewed_dicts, self._later_dict_ids = {}, set()
             self._dict_owners, self._mapping_ids = {}, set()
+        self._whole_keys.clear()
         return result
 
     def _dump_argument(self, value: object) -> tuple[bytes, list[Any]]:
@@ -207,8 +213,11 @@ class ArgumentPickler(CodePickler):
         self._part_indices.clear()
         self._set_calls.clear()
         self._set_reducer = None
-        if self._tensor_reducer is not None:
-            self._storages = self._tensor_reducer.collect_fixed_storages()
+        if (reducer := self._tensor_reducer) is not None:
+            self._storages = reducer.collect_fixed_storages()
+            self._whole_keys |= reducer.omitted_storages.keys() & reducer.list_overlapping_keys()
+            # Another argument or a global may overlap a slice.
+            self.objects |= {id(item): item for item in reducer.omitted_storages.values()}
         self._parts, self._tensor_reducer = [], None
         return result
 

@@ -44,6 +44,7 @@ class ArgumentSnapshot:
         "containers",
         "data",
         "error",
+        "fixed_storage_ids",
         "frame_owner_ids",
         "frames",
         "global_links",
@@ -69,6 +70,7 @@ class ArgumentSnapshot:
         self.frames: tuple[weakref.ref[Any], ...] = ()  # The same for pandas objects.
         self.frame_owner_ids: set[int] | None = None  # Of their memory, once a bind needs them.
         self.has_buffers = False  # Whether it is or holds a `bytearray` or an Arrow buffer.
+        self.fixed_storage_ids: Sequence[int] = ()  # See `ArgumentPickler`.
         self.buffer_regions: Any = None  # Their `RegionTable`, if repeated.
         # The originals of what `data` and each part hold, while binds may use this snapshot.
         self.object_groups: Sequence[Objects] = ()
@@ -335,6 +337,7 @@ def _serialize_argument(
         snapshot = ArgumentSnapshot(*pickler.pickle_argument(value, all_overrides))
         snapshot.arrays, snapshot.object_groups = pickler.arrays, [pickler.objects]
         snapshot.has_buffers, pickler.objects = pickler.has_buffers, {}
+        snapshot.fixed_storage_ids = pickler.fixed_storage_ids or ()
         nans = pickler.list_unnamed_nans() if snapshot.parts else []
     root_sets: list[RootSet | None] = []
     if not references.is_empty():
