@@ -226,6 +226,8 @@ class ShardRouter:
         # A submission cannot leave a shard once it is sent, so an earlier reply does not suffice.
         if len(candidates) > 1 or not self.has_leader(0) or self._is_load_outdated(0):
             sample = await self._ping_until_answered(candidates, deadline)
+        if len(self.shards) > len(candidates):  # A reply has announced further shards.
+            return await self.choose_healthy_shard(task_count, deadline)
         shard_index = min(sample, key=lambda x: (self._is_refusing(x), self._task_counts[x]))
         self._task_counts[shard_index] += task_count
         return shard_index

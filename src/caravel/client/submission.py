@@ -2,8 +2,10 @@
 
 import asyncio
 import collections
+import functools
 import random
-from collections.abc import Sequence
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any
 
 from caravel.client.deadline import Deadline
 from caravel.client.options import SubmitOptions
@@ -36,6 +38,8 @@ from caravel.store.runs.reports import list_stored_imports
 STALE_RECEIPTS_DELAY_S = 0.05
 # With less time left for the reply, a resend would turn a definite refusal into an unknown outcome.
 MIN_REPLY_TIME_S = 0.5
+
+_ShardWaiter = Callable[[int], Coroutine[Any, Any, None]]  # Takes a shard index.
 
 
 async def find_keyed_run(
@@ -72,7 +76,8 @@ async def submit_compiled_graph(
     """Return the run's ID, and whether an earlier submission with the same key created it."""
     deadline = deadline or Deadline(options.timeout)
     fixed_index = _select_fixed_shard(options, imports)
-    shard_index, receipts = await _prepare_shard(router, graph, fixed_index, deadline)
+    may_move = options.idempotency_key is None
+    shard_index, receipts = await _prepare_shard(router, graph, fixed_index, may_move, deadline)
     # From here on the request may reach a leader, so only a refusal changes the shard or the ID.
     request = SubmitRun(
         run_id=generate_run_id(shard_index),
@@ -108,10 +113,12 @@ async def submit_compiled_graph(
             if deadline.remaining_s < MIN_REPLY_TIME_S:
                 raise _build_unsaved_error(error) from None
             await asyncio.sleep(STALE_RECEIPTS_DELAY_S)
-            _, request.receipts = await _prepare_shard(router, graph, shard_index, deadline)
+            shard_index, request.receipts = await _prepare_shard(
+                router, graph, shard_index, may_move, deadline
+            )
         except ClusterOverloadedError as error:
             other_index = None
-            if options.idempotency_key is None and deadline.remaining_s > 2 * MIN_REPLY_TIME_S:
+            if may_move and deadline.remaining_s > 2 * MIN_REPLY_TIME_S:
                 other_index = await router.find_other_shard(
                     shard_index, error.retry_after_s, deadline
                 )
@@ -119,7 +126,7 @@ async def submit_compiled_graph(
                 await _wait_after_overload(error, deadline)
             else:
                 shard_index, request.receipts = await _prepare_shard(
-                    router, graph, other_index, deadline
+                    router, graph, other_index, may_move, deadline
                 )
         request.run_id = generate_run_id(shard_index)
 
@@ -166,17 +173,30 @@ async def _wait_after_overload(error: ClusterOverloadedError, deadline: Deadline
 
 
 async def _prepare_shard(
-    router: ShardRouter, graph: CompiledGraph, fixed_index: int | None, deadline: Deadline
+    router: ShardRouter,
+    graph: CompiledGraph,
+    fixed_index: int | None,
+    may_move: bool,
+    deadline: Deadline,
 ) -> tuple[int, list[BlobReceipt]]:
-    """Upload the graph's blobs to the shard `fixed_index`, or else to any healthy shard."""
+    """Upload the graph's blobs to the shard `fixed_index`, or else to any healthy shard.
+
+    With `may_move`, another shard replaces one that has no space for them.
+    """
+    waiters: list[_ShardWaiter] = []
+    if may_move:
+        waiters.append(functools.partial(_wait_until_replaceable, router, deadline))
     try:
         if fixed_index is not None:
             if not router.has_leader(fixed_index):  # Its reply updates the addresses.
                 await router.ping_leader(fixed_index, deadline.remaining_s)
-            return fixed_index, await _upload_blobs(router, graph, fixed_index, deadline)
+            receipts = await _upload_while_available(router, graph, fixed_index, waiters, deadline)
+            if receipts is not None:
+                return fixed_index, receipts
+        waiters.append(router.wait_until_unavailable)
         while True:
             shard_index = await router.choose_healthy_shard(graph.plan.task_count, deadline)
-            receipts = await _upload_while_available(router, graph, shard_index, deadline)
+            receipts = await _upload_while_available(router, graph, shard_index, waiters, deadline)
             if receipts is not None and router.has_leader(shard_index):
                 return shard_index, receipts
     except ClusterUnavailableError as error:
@@ -184,29 +204,37 @@ async def _prepare_shard(
 
 
 async def _upload_while_available(
-    router: ShardRouter, graph: CompiledGraph, shard_index: int, deadline: Deadline
+    router: ShardRouter,
+    graph: CompiledGraph,
+    shard_index: int,
+    waiters: list[_ShardWaiter],
+    deadline: Deadline,
 ) -> list[BlobReceipt] | None:
-    """Return None if the shard fails during the upload. A slow upload is not a failure."""
+    """Return None if one of `waiters` returns during the upload. A slow upload is not a failure."""
     if not graph.stored_blobs:
         return []
-    upload = asyncio.create_task(_upload_blobs(router, graph, shard_index, deadline))
-    shard_loss = asyncio.create_task(router.wait_until_unavailable(shard_index))
+    blobs = dict(graph.stored_blobs)
+    upload = asyncio.create_task(
+        router.blob_client.upload_blobs(shard_index, blobs, deadline.remaining_s)
+    )
+    waits = [asyncio.create_task(waiter(shard_index)) for waiter in waiters]
     try:
-        await asyncio.wait([upload, shard_loss], return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.wait([upload, *waits], return_when=asyncio.FIRST_COMPLETED)
         return upload.result() if upload.done() else None
     finally:
-        upload.cancel()
-        shard_loss.cancel()
+        for task in (upload, *waits):
+            task.cancel()
 
 
-async def _upload_blobs(
-    router: ShardRouter, graph: CompiledGraph, shard_index: int, deadline: Deadline
-) -> list[BlobReceipt]:
-    if not graph.stored_blobs:
-        return []
-    return await router.blob_client.upload_blobs(
-        shard_index, dict(graph.stored_blobs), deadline.remaining_s
-    )
+async def _wait_until_replaceable(
+    router: ShardRouter, deadline: Deadline, shard_index: int
+) -> None:
+    """Return once the shard has refused an upload for lack of space, and another one answers."""
+    while True:
+        await router.blob_client.wait_until_full(shard_index)
+        has_time = deadline.remaining_s > 2 * MIN_REPLY_TIME_S
+        if has_time and await router.find_other_shard(shard_index, 0.0, deadline) is not None:
+            return
 
 
 def _build_unsaved_error(cause: Exception) -> ClusterUnavailableError:

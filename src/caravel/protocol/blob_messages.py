@@ -180,6 +180,7 @@ class SoleRecipientRequired(Message):
 
 class RequestRefused(Message):
     reason: str
+    is_disk_full: bool = False
 
 
 BlobResult = (

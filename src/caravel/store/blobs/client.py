@@ -48,6 +48,7 @@ _random = random.SystemRandom()  # A draw from the global generator would change
 _INITIAL_SILENCE_TIMEOUT_S = 0.5
 _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
+_FULL_DISK_POLL_INTERVAL_S = 0.1
 _MAX_BUCKET_RETRY_DELAY_S = 3600.0
 _BUCKET_WINDOW_PART_COUNT = 8
 _MAX_LAG_COUNT = 4096
@@ -180,6 +181,12 @@ class BlobClient:
         async with _limit_duration(operation, timeout_s, {}) as failures:
             indices = self._order_replicas(shard_index)
             return await self._retry_transfer(shard_index, indices, download_chunk, failures)
+
+    async def wait_until_full(self, shard_index: int) -> None:
+        """Return once a majority has refused an upload for lack of space since this call."""
+        counts = {link: link.full_disk_count for link in self.list_links(shard_index)}
+        while 2 * sum(link.full_disk_count > x for link, x in counts.items()) <= len(counts):
+            await asyncio.sleep(_FULL_DISK_POLL_INTERVAL_S)
 
     def list_links(self, shard_index: int) -> list[BlobLink]:
         replica_count = len(self._shards[shard_index])

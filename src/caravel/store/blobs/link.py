@@ -49,6 +49,7 @@ class BlobLink:
         self._channel = get_shard_channel(BLOB_CHANNEL, shard_index)
         self.read_slots = asyncio.Semaphore(limits.MAX_BLOB_READS_PER_CONNECTION)
         self.failure_count = 0
+        self.full_disk_count = 0  # Of the requests that were refused for lack of space.
         self.grant_handlers: dict[int, Callable[[int], None]] = {}  # By upload ID.
         self._credentials = credentials
         self._loop = asyncio.get_running_loop()
@@ -93,6 +94,7 @@ class BlobLink:
             del self._replies[request_id]
             self._unsent_requests.pop(request_id, None)
         if isinstance(result, RequestRefused):
+            self.full_disk_count += result.is_disk_full
             raise self.record_failure(result.reason)
         return result
 

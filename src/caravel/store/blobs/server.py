@@ -188,7 +188,7 @@ class BlobServer:
             result = messages.RequestRefused(f"blob storage did not answer within {timeout_s=}")
             self._failures.record_failure(result.reason)
         except OSError as error:
-            result = messages.RequestRefused(str(error))
+            result = messages.RequestRefused(str(error), error.errno == errno.ENOSPC)
             if error.errno != errno.ECANCELED:
                 self._failures.record_failure(f"cannot serve a blob request: {error}")
         except BlobTransferError as error:
