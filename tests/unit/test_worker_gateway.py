@@ -118,6 +118,7 @@ def test_run_reaches_only_workers_of_its_python_version():
 def test_releases_wait_for_returning_workers_and_are_bounded_until_they_apply():
     table = Mock(runs={}, worker_ids={f"host:{index}/a" for index in range(100)})
     table.is_participant = table.is_owner = lambda worker_id: False
+    table.list_absent_owners.return_value = []
     batcher = Mock()
     gateway = WorkerGateway(Mock(table=table), batcher, list)
     for index in range(2 * ACTIVE_SILENCE_TICK_COUNT):
@@ -251,3 +252,21 @@ def test_result_has_handles_for_the_specs_beyond_its_size(monkeypatch):
     table.apply_command(ClaimTasks("host:1/a", 0, RUN_ID, [(0, 1), (1, 1)]))
     result = table.context.outbox[-1][1]
     assert (len(result.specs), len(result.handles)) == (1, 1)
+
+
+@pytest.mark.parametrize("does_reconnect", [False, True])
+def test_worker_that_has_reconnected_does_not_count_as_killed_by_its_task(does_reconnect):
+    table, commands = create_table(), []
+    record = table.runs[RUN_ID].record
+    gateway = WorkerGateway(Mock(table=table), Mock(add_command=commands.append), list)
+    for index in range(limits.MAX_ISOLATED_LOSS_COUNT):
+        worker_id = f"host:{index}/a"
+        gateway.accept_connection(connection := Mock(has_received_eof=False))
+        connection.on_message(Register(worker_id, worker_id, 8, "3.11"))
+        table.apply_command(ClaimTasks(worker_id, 1, RUN_ID, [(0, record.epochs[0])], True, True))
+        connection.on_close()
+        release = commands.pop()
+        table.release_worker(release.worker_id, release.has_exited, release.returned_ids)
+        if does_reconnect:
+            register_worker(gateway, worker_id)
+    assert record.status == ("running" if does_reconnect else "failed")

@@ -90,6 +90,8 @@ class ClientCommand(Message):
 class ReleaseWorker(Message):
     worker_id: WorkerId
     has_exited: bool = False  # The worker closed its connection. A silent one may yet return.
+    # Earlier owners of its tasks that were released, and are connected to the leader again.
+    returned_ids: list[WorkerId] = []
 
 
 class AbandonDeclinedTask(Message):

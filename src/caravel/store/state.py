@@ -212,7 +212,7 @@ class ShardState:
             outcome = self._apply_operation(command.operation)
             self._effects.outcomes.append((command.request_id, outcome))
         elif isinstance(command, ReleaseWorker):
-            self.table.release_worker(command.worker_id, command.has_exited)
+            self.table.release_worker(command.worker_id, command.has_exited, command.returned_ids)
             self._effects.released_worker_ids.append(command.worker_id)
         elif isinstance(command, OperationPart):
             if command.is_first:

@@ -304,6 +304,9 @@ class RunSubmissions:
             await asyncio.sleep(WORKER_POLL_INTERVAL_S)
 
     def _check_python_version(self, client_version: str) -> None:
+        has_lost_workers = self._state.pool_capacities and not self._registry.python_versions
+        if has_lost_workers and time.monotonic() >= self._worker_return_deadline:
+            return  # Their version may differ from the store's, so the run waits for them.
         # Until a worker connects, the store's own version is the best evidence.
         versions = sorted(self._registry.python_versions) or [PYTHON_VERSION]
         if get_minor_version(client_version) not in versions:

@@ -298,7 +298,7 @@ class WorkerGateway:
         self._exited_ids.discard(worker_id)
         if exited_id := self.reports.pop_confirmed_exit(registration):
             self._releasing_ids.add(exited_id)
-            add_command(ReleaseWorker(exited_id, has_exited=True))
+            add_command(self._build_release(exited_id, has_exited=True))
         capacity = AddWorkerCapacity(
             registration.pool, registration.slot_count, registration.memory_limit
         )
@@ -411,5 +411,11 @@ class WorkerGateway:
         if worker_id in self._state.table.worker_ids:
             logger.info("releasing worker_id=%s", worker_id)
             self._releasing_ids.add(worker_id)
-            self._batcher.add_command(ReleaseWorker(worker_id, worker_id in self._exited_ids))
+            self._batcher.add_command(self._build_release(worker_id, worker_id in self._exited_ids))
             self._exited_ids.discard(worker_id)
+
+    def _build_release(self, worker_id: WorkerId, has_exited: bool) -> ReleaseWorker:
+        """A worker that is busy with a superseded execution logs no command after its return."""
+        owner_ids = self._state.table.list_absent_owners(worker_id)
+        returned_ids = [item for item in owner_ids if item in self.registry.sessions]
+        return ReleaseWorker(worker_id, has_exited, returned_ids)

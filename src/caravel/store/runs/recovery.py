@@ -1,5 +1,7 @@
 """Transitions of a run after the loss or the suspicion of a worker."""
 
+from collections.abc import Collection
+
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import HoldersSuspected
@@ -9,7 +11,9 @@ from caravel.store.runs.restores import restore_awaited_output
 from caravel.store.runs.run import ActiveRun
 
 
-def release_worker(run: ActiveRun, worker_id: WorkerId, has_exited: bool) -> None:
+def release_worker(
+    run: ActiveRun, worker_id: WorkerId, has_exited: bool, returned_ids: Collection[WorkerId]
+) -> None:
     """Make the tasks of a suspected worker unowned. Handles in flight stay valid."""
     run.ownership.released_ids.add(worker_id)
     held_outputs = [item for item in run.record.outputs if item and item.holder == worker_id]
@@ -17,7 +21,7 @@ def release_worker(run: ActiveRun, worker_id: WorkerId, has_exited: bool) -> Non
         run.record.released_holders[worker_id] = has_exited
     for handle in run.ownership.list_handles(worker_id):
         if handle.task_index in run.record.assignments:  # A restore can end with an earlier one.
-            _release_task(run, handle.task_index, worker_id, has_exited)
+            _release_task(run, handle.task_index, worker_id, has_exited, returned_ids)
     # The holder stays on record, because the suspicion may be wrong.
     for output in held_outputs:
         if run.record.pending_reader_counts[output.task_index] and not output.is_durable:
@@ -28,7 +32,13 @@ def release_worker(run: ActiveRun, worker_id: WorkerId, has_exited: bool) -> Non
         restore_lineage(run, unowned_indices, run.context.rules.max_unreported_restore_ms / 1000)
 
 
-def _release_task(run: ActiveRun, task_index: int, worker_id: WorkerId, has_exited: bool) -> None:
+def _release_task(
+    run: ActiveRun,
+    task_index: int,
+    worker_id: WorkerId,
+    has_exited: bool,
+    returned_ids: Collection[WorkerId],
+) -> None:
     assignment, faults = run.record.assignments[task_index], run.get_fault_counts(task_index)
     faults.loss_count += 1
     if run.context.rules.version >= 4:
@@ -36,9 +46,9 @@ def _release_task(run: ActiveRun, task_index: int, worker_id: WorkerId, has_exit
     faults.started_loss_count += assignment.is_started
     if assignment.is_isolated:
         faults.isolated_loss_count += 1
-        # The task did not kill a worker that has sent a command since its release.
+        # The task did not kill a worker that has reconnected or sent a command since its release.
         absent_ids = {*faults.absent_worker_ids, worker_id} - run.context.live_worker_ids
-        faults.absent_worker_ids = tuple(sorted(absent_ids))
+        faults.absent_worker_ids = tuple(sorted(absent_ids.difference(returned_ids)))
     assignment.is_started = assignment.is_isolated = False
     if assignment.suspected_execution is None:
         assignment.suspected_execution = worker_id, run.record.epochs[task_index]

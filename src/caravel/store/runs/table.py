@@ -1,7 +1,7 @@
 """All unfinished runs of a shard: the entry point of the run state machine."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
 from caravel.protocol.identifiers import RunId, WorkerId
@@ -130,12 +130,24 @@ class RunTable:
         result.run_id = command.run_id
         self.context.outbox.append((command.worker_id, result))
 
-    def release_worker(self, worker_id: WorkerId, has_exited: bool = False) -> None:
+    def release_worker(
+        self, worker_id: WorkerId, has_exited: bool = False, returned_ids: Collection[WorkerId] = ()
+    ) -> None:
         self.worker_ids.discard(worker_id)
         for run in list(self.runs.values()):
             if run.ownership.is_participant(worker_id):
-                recovery.release_worker(run, worker_id, has_exited)
+                recovery.release_worker(run, worker_id, has_exited, returned_ids)
                 self._finish_command(run)
+
+    def list_absent_owners(self, worker_id: WorkerId) -> list[WorkerId]:
+        """Return the workers that the tasks of `worker_id` are suspected of having killed."""
+        owner_ids = set[WorkerId]()
+        for run in self.runs.values():
+            if fault_counts := run.record.fault_counts:
+                for handle in run.ownership.list_handles(worker_id):
+                    if faults := fault_counts.get(handle.task_index):
+                        owner_ids.update(faults.absent_worker_ids)
+        return sorted(owner_ids)
 
     def abandon_declined_task(self, run_id: RunId, task_index: int, epoch: int) -> None:
         if run := self.runs.get(run_id):
