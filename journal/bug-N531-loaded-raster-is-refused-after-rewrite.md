@@ -10,4 +10,4 @@
 
 **Tests.** `tests/regressions/state/loaded_raster_is_refused_after_rewrite.py`.
 
-**Cost.** rioxarray reads the profile of the new file, as in 0.4.0. A file that is replaced after an argument was sent is still refused.
+**Cost.** None was measured. [N646](bug-N646-loaded-raster-is-refused-after-next-download.md) covers a file that is replaced later.

@@ -19,6 +19,7 @@ import pyarrow.fs
 import pytest
 import rasterio
 import rioxarray
+import shapely
 import xarray as xr
 import zarr
 from fsspec.implementations.local import LocalFileSystem
@@ -111,6 +112,38 @@ def test_lazy_output_never_reads_the_file_that_replaced_its_own(client, tmp_path
     (tmp_path / "new.data").replace(path)
     with pytest.raises(OSError, match="is not the file that was open"):
         client.get_run(run.id).result(TIMEOUT_S).load()
+
+
+@pytest.mark.parametrize("change", ["none", "remove", "replace", "replace_after_bind"])
+@pytest.mark.parametrize("source_name", ["raster", "unlocked-raster"])
+def test_loaded_raster_keeps_the_profile_of_its_file(client, tmp_path, source_name, change):
+    def load_raster():
+        options = {"transform": rasterio.Affine.scale(10, -10), "crs": 32633, "compress": "lzw"}
+        with rasterio.open(path, "w", "GTiff", 4, 4, 1, dtype="int16", **options) as dataset:
+            dataset.write(np.ones((1, 4, 4), "int16"))
+        array = open_array(path).load()
+        if change in ("remove", "replace"):
+            change_file()
+        return array
+
+    def change_file():
+        path.unlink()
+        if change != "remove":
+            rasterio.open(path, "w", "GTiff", 4, 4, 1, dtype="int16", nodata=1).close()
+
+    def describe_raster(array):
+        array.rio.to_raster(tmp_path / "copy.tif")
+        clipped = array.rio.clip([shapely.box(0, -20, 20, 0)], from_disk=True)
+        with rasterio.open(tmp_path / "copy.tif") as dataset:
+            return array.rio.nodata, dataset.profile.get("compress"), int(clipped.sum())
+
+    path, open_array = tmp_path / "scene.tif", SOURCES[source_name][1]
+    if change == "replace_after_bind":
+        node = caravel.task(describe_raster, retries=0).bind(load_raster())
+        change_file()
+    else:
+        node = caravel.task(describe_raster, retries=0).bind(caravel.task(load_raster).bind())
+    assert client.submit(node).result(TIMEOUT_S) == (None, "lzw", 4)
 
 
 @pytest.mark.parametrize("name", ["netcdf:{}:rain", 'NETCDF:"{}":rain', "GTIFF_DIR:1:{}"])

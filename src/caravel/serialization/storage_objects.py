@@ -1,5 +1,6 @@
 """Reducers for library objects whose pickles depend on the process that opened their storage."""
 
+import contextlib
 import copy
 import os
 import pickle
@@ -132,6 +133,44 @@ def reduce_file_manager_without_id(manager: Any) -> Any:
     return constructor, arguments, (opener, *(None if x is manager_id else x for x in state))
 
 
+class RasterFile:
+    """Replaces `array.rio._manager`, and its dataset. Stored pickles call this by name.
+
+    rioxarray reads `nodata` and `profile` from the file even for a loaded array, whose file may be
+    gone. Only `clip(from_disk=True)` needs more, and it uses the array after an `AttributeError`.
+    """
+
+    def __init__(self, manager: Any, nodata: Any, profile: Any) -> None:
+        self._manager, self.nodata, self.profile = manager, nodata, profile
+
+    def __reduce__(self) -> Any:
+        return RasterFile, (self._manager, self.nodata, self.profile)
+
+    def __getattr__(self, name: str) -> Any:
+        if not name.startswith("_"):
+            with contextlib.suppress(OSError):
+                return getattr(self._manager.acquire(), name)
+        raise AttributeError(name)
+
+    def acquire(self) -> "RasterFile":
+        return RasterFile(self._manager, self.nodata, self.profile.copy())  # `to_raster` edits it.
+
+
+def _reduce_raster_accessor(accessor: Any) -> Any:
+    manager = (
+        getattr(accessor, "_manager", None) if _is_from_package(accessor, "rioxarray") else None
+    )
+    if type(manager).__name__ not in _FILE_MANAGER_NAMES:
+        return NotImplemented
+    if (dataset := _get_open_dataset(manager)) is None or dataset.closed:
+        return NotImplemented
+    constructor, arguments, state, *_ = accessor.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    file = RasterFile(
+        None if is_file_replaced(manager) else manager, dataset.nodata, dataset.profile
+    )
+    return constructor, arguments, {**state, "_manager": file}
+
+
 def get_array_manager(array: Any) -> Any:
     """Return the file manager of an xarray `BackendArray`, or None."""
     manager = getattr(array, "manager", None)
@@ -205,6 +244,7 @@ STORAGE_REDUCERS: dict[str, Callable[[Any], Any]] = {
     "LocalStore": _reduce_local_store,
     "MemoryFileSystem": _reduce_memory_file_system,
     "NetCDF4ArrayWrapper": _reduce_lazy_array,
+    "RasterArray": _reduce_raster_accessor,
     "RasterioArrayWrapper": _reduce_lazy_array,
     "ScipyArrayWrapper": _reduce_lazy_array,
     "SerializableLock": _reduce_lock,
