@@ -10,15 +10,16 @@
 arrays and paths. Each such read becomes a task of its own with `checkpoint=True`. That covers CSV and Parquet files too.
 
 A function can also compute its path. So in a graph that writes a Zarr array or existing local files, a task with the user's code,
-or with a value from it, is not fused with a write, and is monitored (`graph/dask_read_monitor.py`): a wrapper sees Zarr's reads from
+or with a value from it, is monitored (`graph/dask_read_monitor.py`): a wrapper sees Zarr's reads from
 any store, and an audit hook Python's `open`. If it has read written data, its worker stores its output durably before the commit.
+A task that is fused with its write [returns that write as a graph](bug-N415-separated-write-exceeds-task-limit.md) instead.
 
 **Rejected.** Checkpointing the input of the write would still let a shared ancestor, such as a mean, be recomputed from new data.
 
 **Tests.** `tests/regressions/connectors/zarr_update_applied_twice_after_worker_loss.py`, the `N103` case of
 `known/partly_fixed_recovery_differs.py`, and `tests/integration/test_dask_storage.py`.
 
-**Cost.** The data that is updated in place passes through the store once. A graph with a writer is converted twice. Each chunk from
+**Cost.** The data that is updated in place passes through the store once. A graph with a writer is converted twice. Each array chunk from
 the user's code is one more task, and must be picklable: `map_blocks` and `to_zarr` of 256 MB took 1.0 to 1.5 s, against 1.0 s.
 
 ## Still open

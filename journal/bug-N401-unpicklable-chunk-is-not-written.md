@@ -18,16 +18,14 @@ task.
 
 A chunk becomes an array in the function's task, as `da.store` would convert it. Its lazy reads are then monitored too.
 
-## Given up
-
-A partition with unpicklable cells still cannot overwrite existing files. Whether the function reads them is known only while it
-runs, and by then a fused write could no longer be separated. Fusing again would reopen N103, which applies an update twice
-without an error. This form fails with the cause, and the changelog has the step.
+A partition is fused with its write to a file again, and leaves its task only if that has read the written files. See
+[N415](bug-N415-separated-write-exceeds-task-limit.md).
 
 ## Test
 
-`tests/regressions/state/unpicklable_chunk_is_not_written.py`. Its case `csv` is an expected failure.
+`tests/regressions/state/unpicklable_chunk_is_not_written.py`.
 
 ## Cost
 
-One more step per chunk.
+One more step per chunk. A partition that was computed from the files that it overwrites must be picklable, since only a checkpoint
+keeps a repeat from applying the update twice (N103). The changelog has the step.

@@ -12,14 +12,14 @@ A seeded script whose function draws from a global generator wrote other CSV fil
 
 Existing files separate the function from its write. That changes the positions of the tasks, which select their seeds.
 
-## Still open
+## Fix
 
-One attempt separated every such write, whether or not its files exist. This script then passed, but the first `to_csv` of
-`unpicklable_chunk_is_not_written.py csv`, to a new directory, failed with `TypeError` (N401). So it was discarded.
+The function and its write to a file are one task, whether or not the file exists. See
+[N415](bug-N415-separated-write-exceeds-task-limit.md) for the mechanism and its cost.
 
-Two others were not built. An idle task after each fused write would give equal positions, but would extend N415 to new files. Numbering
-the separated writes last would also schedule them last. Seeds that do not depend on positions have not been tried.
+An earlier attempt separated every such write. This script then passed, but the first `to_csv` of
+`unpicklable_chunk_is_not_written.py csv`, to a new directory, failed with `TypeError` (N401).
 
 ## Test
 
-`tests/regressions/state/seeded_write_differs_when_files_exist.py`, an expected failure.
+`tests/regressions/state/seeded_write_differs_when_files_exist.py`.

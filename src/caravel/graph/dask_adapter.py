@@ -37,6 +37,7 @@ from caravel.graph.dask_updates import UpdatedReads, separate_updated_reads
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
 from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions
+from caravel.graph.traversal import check_task_count
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.serialization.arguments.pickler import SharedValue
@@ -90,11 +91,13 @@ def compile_dask_graph(
         converter.add_marker_removal(flatten_keys(run_keys))
         if not side_effects.has_target_check:
             side_effects.zarr_writes.finish_regions()
-        return map_keys(converter.build_output, run_keys), steps
+        outputs = map_keys(converter.build_output, run_keys)
+        converter.limit_returned_graphs()
+        return outputs, steps
 
-    def split_graph(tests_pickling: bool) -> tuple[Any, ClientSteps | None]:
+    def split_graph(tests_pickling: bool, fuses_stores: bool) -> tuple[Any, ClientSteps | None]:
         nonlocal side_effects
-        if not tests_pickling:
+        if not tests_pickling and not fuses_stores:
             steps = None
             if concatenates_in_client:
                 steps = extract_concatenations(dsk, graph, output_keys)
@@ -104,7 +107,7 @@ def compile_dask_graph(
         editor, classifier = GraphEditor(graph, output_keys), OperandClassifier(tests_pickling)
         editor.inline_calls(lambda x: classifier.get_kind(x) is not None or is_writer_operand(x))
         replace_disk_shuffles(editor, classifier)
-        reads = separate_updated_reads(editor, classifier)
+        reads = separate_updated_reads(editor, classifier, fuses_stores)
         side_effects.targets.has_updates = bool(reads.checkpoint_keys)
         reads.checkpoint_keys |= add_marker_barriers(
             editor, classifier, side_effects.markers, has_client
@@ -116,8 +119,8 @@ def compile_dask_graph(
         source = editor.build_graph(steps.input_keys if steps else output_keys)
         return convert_graph(source, steps, reads)
 
-    def compile_graph(tests_pickling: bool) -> CompiledDaskGraph:
-        outputs, steps = split_graph(tests_pickling)
+    def compile_graph(tests_pickling: bool, fuses_stores: bool = False) -> CompiledDaskGraph:
+        outputs, steps = split_graph(tests_pickling, fuses_stores)
         if arrange_nodes is not None:
             if steps is not None:
                 raise GraphError(
@@ -126,7 +129,13 @@ def compile_dask_graph(
                     "compute(scheduler=client.get) on it, or submit to_zarr(compute=False)"
                 )
             outputs = arrange_nodes(outputs)
-        compiled = compile_outputs(outputs, environment_variables)
+        try:
+            compiled = compile_outputs(outputs, environment_variables)
+        except GraphTooLargeError:
+            if fuses_stores or not side_effects.allows_writes:
+                raise
+            del outputs, steps
+            return compile_graph(tests_pickling, fuses_stores=True)
         fields = {item.name: getattr(compiled, item.name) for item in dataclasses.fields(compiled)}
         create_markers(marker_paths := side_effects.markers.list_paths())
         return CompiledDaskGraph(
@@ -170,6 +179,8 @@ class _GraphConverter:
     ) -> None:
         self._monitored_keys = reads.monitored_keys
         self._written = SharedValue(reads.written)
+        self._write_options: dict[Hashable, SharedValue] = {}  # See `run_steps`.
+        self._fused_write_count = 0
         self._side_effects = side_effects
         self._graph = graph
         self._options = options
@@ -213,6 +224,14 @@ class _GraphConverter:
             steps = [(remove_markers, [marker_paths], (), {}), (return_value, [None], (), {0: ~0})]
             task = Task(run_steps, self._options.apply_overrides({"name": "finish-writes"}))
             self._nodes[keys[0]] = Node(task, (steps, nodes), (), keys[0])
+
+    def limit_returned_graphs(self) -> None:
+        """Refuse an update in place before its first write, not when the run reaches its limit."""
+        try:
+            check_task_count(len(self._nodes) + self._fused_write_count)
+        except GraphTooLargeError:
+            for options in self._write_options.values():
+                options.value = None
 
     def _list_task_keys(self, keys: Iterable[Hashable]) -> list[Hashable]:
         source_keys = dict.fromkeys(map(self._source_keys.__getitem__, keys))
@@ -258,5 +277,9 @@ class _GraphConverter:
             arguments: tuple[Any, ...] = chain.builder.finish_steps(chain.result), chain.input_nodes
             if key in self._monitored_keys:
                 arguments += (self._written,)
+                if write_ranges := tuple(chain.builder.write_ranges):
+                    self._fused_write_count += len(write_ranges)
+                    options = SharedValue(self._tasks[task_key].task_options)
+                    arguments += write_ranges, self._write_options.setdefault(task_key, options)
             self._nodes[key] = Node(self._tasks[task_key], arguments, (), key)
         return self._nodes[key]

@@ -7,8 +7,8 @@ import os
 import sys
 import types
 import warnings
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Iterator, Sequence
+from typing import TYPE_CHECKING, Any
 
 from caravel.graph.dask_iterators import materialize_iterators
 from caravel.graph.dask_locations import is_zarr_array, locate_array
@@ -21,11 +21,17 @@ from caravel.graph.dask_zarr import (
     starts_inside_chunk,
 )
 from caravel.protocol.dask_limits import MAX_FORWARDED_WARNING_COUNT, MAX_WARNING_MESSAGE_LENGTH
-from caravel.protocol.errors import GraphError
+from caravel.protocol.errors import GraphError, GraphTooLargeError
+from caravel.protocol.limits import MAX_INLINE_BLOB_SIZE, MAX_TASK_COUNT
 from caravel.protocol.task_warnings import TaskWarning, get_warning_class_name
+from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.values import deserialize_value, serialize_value
+from caravel.task_hooks import task_hooks
+
+if TYPE_CHECKING:
+    from caravel.graph.options import TaskOptions
 
 Step = tuple[Any, list[Any], tuple[str, ...], dict[int, int]]
 """A function, its arguments (keyword values last), the keyword names, and for each argument that is
@@ -37,14 +43,93 @@ class ProcessLocalTargetError(GraphError):
     """A task of `dask.array.store` found that only the client can write to its target."""
 
 
-def run_steps(steps: list[Step], inputs: list[Any], written: WrittenLocations | None = None) -> Any:
-    """Return the result of the last of `steps`. It is checkpointed if they read from `written`."""
-    if running_task.run_id is None:
-        return _evaluate_steps(steps, inputs)
-    monitor = monitor_reads(written, running_task.run_id) if written else contextlib.nullcontext()
-    with warnings.catch_warnings(), monitor:
+def run_steps(
+    steps: list[Step],
+    inputs: list[Any],
+    written: WrittenLocations | None = None,
+    write_ranges: Sequence[tuple[int, int]] = (),
+    options: "TaskOptions | None" = None,
+) -> Any:
+    """Return the result of the last of `steps`. It is checkpointed if they read from `written`.
+
+    `write_ranges` has the start and the stop index of the steps of each write. `options` are
+    those of the task, or None if the run has no capacity for a returned graph at each write.
+    """
+    registers = {~index: value for index, value in enumerate(inputs)}
+    return _evaluate_steps(steps, 0, registers, written, write_ranges, options)
+
+
+def resume_steps(state: tuple[Any, ...]) -> Any:
+    """`state` has the arguments of `_evaluate_steps`, and padding. Stored graphs call this."""
+    return _evaluate_steps(*state[:-1])
+
+
+def _bind_steps(*arguments: Any, options: "TaskOptions | None") -> Any:
+    if options is None:
+        raise GraphTooLargeError(
+            "the task has read data that its Dask graph overwrites, so its write needs a task of "
+            f"its own, and those would exceed max_task_count={MAX_TASK_COUNT}; use larger chunks, "
+            "or write regions in separate runs"
+        )
+    from caravel.graph.nodes import Node, Task  # Most executors never need it.
+
+    # Without the padding, a small partition would count toward the run's `MAX_PLAN_SIZE`.
+    state = SharedValue((*arguments, options, bytes(MAX_INLINE_BLOB_SIZE)))
+    return Node(Task(resume_steps, options), (state,))
+
+
+def _evaluate_steps(
+    steps: list[Step],
+    start_index: int,
+    registers: dict[int, Any],
+    written: WrittenLocations | None,
+    write_ranges: Sequence[tuple[int, int]],
+    options: "TaskOptions | None",
+) -> Any:
+    """`steps[0]` has the index `start_index`.
+
+    After a read from `written`, the steps from the next write on are returned as a graph. Its
+    arguments are durable before it starts, so the read is never repeated after that write.
+    """
+    last_uses = {
+        item: index for index, step in enumerate(steps, start_index) for item in step[3].values()
+    }
+
+    def call_steps(first_index: int, stop_index: int) -> None:
+        for index in range(first_index, stop_index):
+            _call_step(steps[index - start_index], index, registers, last_uses)
+
+    def create_monitor() -> contextlib.AbstractContextManager[None]:
+        run_id = running_task.run_id
+        return monitor_reads(written, run_id) if written and run_id else contextlib.nullcontext()
+
+    with _forward_warnings() if running_task.run_id else contextlib.nullcontext():
+        next_index = start_index
+        for write_index, stop_index in write_ranges if running_task.run_id else ():
+            if next_index < write_index:
+                with create_monitor():
+                    call_steps(next_index, write_index)
+                    for register in list(registers):
+                        if last_uses.get(register, -1) < write_index:
+                            del registers[register]
+                        else:  # An iterator would read during the write.
+                            registers[register] = materialize_iterators(registers[register])
+                if task_hooks.needs_checkpoint:
+                    ranges = [item for item in write_ranges if item[0] >= write_index]
+                    state = steps[write_index - start_index :], write_index, registers, written
+                    return _bind_steps(*state, ranges, options=options)
+            call_steps(write_index, next_index := stop_index)
+        end_index = start_index + len(steps)
+        with create_monitor() if next_index < end_index else contextlib.nullcontext():
+            call_steps(next_index, end_index)
+            return materialize_iterators(registers[end_index - 1])
+
+
+@contextlib.contextmanager
+def _forward_warnings() -> Iterator[None]:
+    with warnings.catch_warnings():
         warnings.showwarning = _log_warning
-        return _evaluate_steps(steps, inputs)
+        yield
 
 
 def _log_warning(
@@ -61,20 +146,19 @@ def _print_once(run_id: str | None, warning: TaskWarning) -> None:
     print(warning.format_line(), file=sys.stderr)
 
 
-def _evaluate_steps(steps: list[Step], inputs: list[Any]) -> Any:
-    registers = {~index: value for index, value in enumerate(inputs)}
-    last_uses = {item: index for index, step in enumerate(steps) for item in step[3].values()}
-    for step_index, (function, arguments, keyword_names, argument_registers) in enumerate(steps):
-        arguments = arguments.copy()
-        for index, register in argument_registers.items():
-            arguments[index] = registers[register]
-        for register in argument_registers.values():
-            if last_uses[register] == step_index:
-                registers.pop(register, None)
-        count = len(arguments) - len(keyword_names)
-        keywords = dict(zip(keyword_names, arguments[count:], strict=True))
-        registers[step_index] = function(*arguments[:count], **keywords)
-    return materialize_iterators(registers[len(steps) - 1])
+def _call_step(
+    step: Step, step_index: int, registers: dict[int, Any], last_uses: dict[int, int]
+) -> None:
+    function, arguments, keyword_names, argument_registers = step
+    arguments = arguments.copy()
+    for index, register in argument_registers.items():
+        arguments[index] = registers[register]
+    for register in argument_registers.values():
+        if last_uses[register] == step_index:
+            registers.pop(register, None)
+    count = len(arguments) - len(keyword_names)
+    keywords = dict(zip(keyword_names, arguments[count:], strict=True))
+    registers[step_index] = function(*arguments[:count], **keywords)
 
 
 def require_output_directory(output_directory: str) -> None:

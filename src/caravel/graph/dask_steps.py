@@ -67,6 +67,7 @@ class StepBuilder:
         self._input_keys = input_keys
         self._side_effects = side_effects
         self._steps: list[Step] = []
+        self.write_ranges: list[tuple[int, int]] = []  # See `run_steps`.
 
     def add_expression(self, expression: Any, scope: Mapping[Hashable, Any]) -> Any:
         """Return a literal or a `Register`. `scope` maps each dependency's key to one of those."""
@@ -153,6 +154,7 @@ class StepBuilder:
         is_write = is_store or write is not None
         if is_write and not self._side_effects.allows_writes:
             raise _build_local_step_error(function)
+        start_index = len(self._steps)
         if write is not None:
             self._add_write(function, write)
             for writer in filter(is_parquet_writer, operands):
@@ -174,7 +176,9 @@ class StepBuilder:
                 values[index] = SharedValue(stabilize_grouper(remove_xarray_graphs(value)))
         function = SharedValue(remove_xarray_graphs(function))
         step = function, values, keyword_names, argument_registers
-        if not is_write:  # Each write is recorded by itself.
+        if is_write:
+            self.write_ranges.append((start_index, len(self._steps) + 1))
+        else:  # Each write is recorded by itself.
             self._side_effects.steps[key] = step, operands
         return step
 

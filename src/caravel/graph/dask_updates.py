@@ -108,7 +108,7 @@ def _list_strings(code: types.CodeType) -> list[Any]:
 @dataclasses.dataclass
 class UpdatedReads:
     checkpoint_keys: set[Hashable] = dataclasses.field(default_factory=set)
-    # The tasks before a write that may read `written`. None is fused with a write.
+    # The tasks before a write that may read `written`, and the writes that may be fused with them.
     monitored_keys: set[Hashable] = dataclasses.field(default_factory=set)
     written: WrittenLocations | None = None
 
@@ -217,10 +217,13 @@ class _WrittenData:
         return False
 
 
-def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -> UpdatedReads:
+def separate_updated_reads(
+    editor: GraphEditor, classifier: OperandClassifier, fuses_stores: bool
+) -> UpdatedReads:
     """Give each read of written data a task of its own.
 
-    Each write must already have its own key.
+    Each write must already have its own key. Unless `fuses_stores`, the write of an array's chunk
+    is also separated from the user's code.
     """
     written, write_keys, target_keys, store_keys = _WrittenData(), set(), set(), set()
     for key, entry in editor.entries.items():
@@ -271,13 +274,17 @@ def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -
         return UpdatedReads(read_keys)
     arrays, files = frozenset(written.arrays), frozenset(written.files)
     locations = WrittenLocations(arrays, written.has_unknown_array, files)
-    return UpdatedReads(read_keys, _separate_user_code(editor, write_keys, store_keys), locations)
+    monitored_keys = _separate_user_code(editor, write_keys, store_keys, fuses_stores)
+    return UpdatedReads(read_keys, monitored_keys, locations)
 
 
 def _separate_user_code(
-    editor: GraphEditor, write_keys: set[Any], store_keys: set[Any]
+    editor: GraphEditor, write_keys: set[Any], store_keys: set[Any], fuses_stores: bool
 ) -> set[Hashable]:
-    """Return the ancestors of writes that call the user's code, or take a value from it."""
+    """Return the ancestors of writes that call the user's code, or take a value from it.
+
+    That includes each write that may be fused with them, and the key of its Dask task.
+    """
     operands: dict[int, tuple[bool, object]] = {}
 
     def has_user_code(operand: object) -> bool:
@@ -300,7 +307,10 @@ def _separate_user_code(
                 editor.entries[key] = Task(entry.key, entry.func, *arguments, **entry.kwargs)
                 keys.add(chunk_key)
                 input_keys.discard(source)
-            editor.keep_keys(input_keys)
+            if key in store_keys and not fuses_stores:
+                editor.keep_keys(input_keys)
+            elif input_keys or key in store_keys:
+                keys.update((key, editor.owner_keys.get(key, key)))
         elif isinstance(entry, Task) and (
             input_keys or any(map(has_user_code, editor.iterate_operands(entry)))
         ):

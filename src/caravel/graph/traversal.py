@@ -47,7 +47,7 @@ class OrderedGraph:
         self.literal_blobs = self._encoder.literal_table.blobs
         self._is_deep = False  # Shallow graphs skip the cost of computing depths.
         self.add_ancestors(output_nodes)
-        check_limit("task_count", len(self.nodes), MAX_TASK_COUNT)
+        check_task_count(len(self.nodes))
         check_limit("edge_count", sum(map(len, self.input_indices)), MAX_EDGE_COUNT)
         if self._is_deep:
             output_indices = [self.task_indices[node] for node in output_nodes]
@@ -100,6 +100,10 @@ class OrderedGraph:
                 [task_indices[item] for item in input_nodes] if input_nodes else []
             )
             self.literal_indices.append(tuple(literal_indices) if literal_indices else ())
+
+
+def check_task_count(task_count: int) -> None:
+    check_limit("task_count", task_count, MAX_TASK_COUNT)
 
 
 def check_limit(name: str, value: int, limit: int) -> None:

@@ -1,4 +1,3 @@
-# known-issue: N408
 """A seeded script writes other random numbers when it is repeated, because its files exist then.
 
 The control removes the files before the repeat.

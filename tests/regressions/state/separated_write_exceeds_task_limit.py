@@ -1,4 +1,3 @@
-# known-issue: N415
 """A Zarr write that fits the limit on tasks in 0.4.0 is refused, since each chunk is two tasks.
 
 The client's limit is lowered. The control calls a NumPy function instead of the user's.

@@ -1,5 +1,5 @@
 # case: zarr
-# case: csv known-issue: N401
+# case: csv
 """A chunk from the user's function is no longer fused with its write, so it must be picklable.
 
 `zarr` converts HDF5 datasets. `csv` writes a column of `re.Match` objects twice: the first call
