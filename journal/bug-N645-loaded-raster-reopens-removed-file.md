@@ -8,9 +8,11 @@
 file open, but a pickled manager opens its path again.
 
 **Fix.** While the dataset is open, the `rio` accessor is sent with those two values (`RasterFile` in
-`serialization/storage_objects.py`). Only `clip(from_disk=True)` still opens the file, and clips the array if it cannot.
+`serialization/storage_objects.py`). They are used if the file was replaced before that, or cannot be opened.
+
+**Rejected.** A proxy that always stood for the dataset failed with newer rioxarray, which passes it to GDAL.
 
 **Tests.** `tests/regressions/state/loaded_raster_reopens_removed_file.py` and `test_loaded_raster_keeps_the_profile_of_its_file`.
 
-**Cost.** The pickle of such an array has its profile. The time was not measured. In an output, `clip(from_disk=True)` reads whichever
-file has the path by then, as in 0.4.0.
+**Cost.** The pickle of such an array has its profile. The time was not measured. `clip(from_disk=True)` and a warped view still
+need the file. If the file of an output is replaced after its task, rioxarray reads the new profile, as in 0.4.0.

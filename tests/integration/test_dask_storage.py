@@ -133,7 +133,7 @@ def test_loaded_raster_keeps_the_profile_of_its_file(client, tmp_path, source_na
 
     def describe_raster(array):
         array.rio.to_raster(tmp_path / "copy.tif")
-        clipped = array.rio.clip([shapely.box(0, -20, 20, 0)], from_disk=True)
+        clipped = array.rio.clip([shapely.box(0, -20, 20, 0)], from_disk=change == "none")
         with rasterio.open(tmp_path / "copy.tif") as dataset:
             return array.rio.nodata, dataset.profile.get("compress"), int(clipped.sum())
 

@@ -134,40 +134,45 @@ def reduce_file_manager_without_id(manager: Any) -> Any:
 
 
 class RasterFile:
-    """Replaces `array.rio._manager`, and its dataset. Stored pickles call this by name.
+    """Replaces `array.rio._manager`. Stored pickles call this by name.
 
     rioxarray reads `nodata` and `profile` from the file even for a loaded array, whose file may be
-    gone. Only `clip(from_disk=True)` needs more, and it uses the array after an `AttributeError`.
+    gone. Then this object also replaces the dataset.
     """
 
-    def __init__(self, manager: Any, nodata: Any, profile: Any) -> None:
+    def __init__(self, manager: Any, nodata: Any, profile: dict[str, Any]) -> None:
         self._manager, self.nodata, self.profile = manager, nodata, profile
 
     def __reduce__(self) -> Any:
         return RasterFile, (self._manager, self.nodata, self.profile)
 
     def __getattr__(self, name: str) -> Any:
-        if not name.startswith("_"):
-            with contextlib.suppress(OSError):
-                return getattr(self._manager.acquire(), name)
-        raise AttributeError(name)
+        raise AttributeError(
+            f"{name=} requires the raster's file, which has been replaced or removed; "
+            "use from_disk=False"
+        )
 
-    def acquire(self) -> "RasterFile":
-        return RasterFile(self._manager, self.nodata, self.profile.copy())  # `to_raster` edits it.
+    def acquire(self) -> Any:
+        if self._manager is not None:
+            with contextlib.suppress(OSError):
+                return self._manager.acquire()
+        return RasterFile(None, self.nodata, self.profile.copy())  # `to_raster` changes it.
 
 
 def _reduce_raster_accessor(accessor: Any) -> Any:
-    manager = (
-        getattr(accessor, "_manager", None) if _is_from_package(accessor, "rioxarray") else None
-    )
-    if type(manager).__name__ not in _FILE_MANAGER_NAMES:
+    manager = getattr(accessor, "_manager", None)
+    if (
+        not _is_from_package(accessor, "rioxarray")
+        or type(manager).__name__ not in _FILE_MANAGER_NAMES
+    ):
         return NotImplemented
-    if (dataset := _get_open_dataset(manager)) is None or dataset.closed:
+    dataset = _get_open_dataset(manager)
+    # A warped view needs the dataset itself.
+    if getattr(dataset, "closed", True) or getattr(accessor, "_vrt_params", None):
         return NotImplemented
     constructor, arguments, state, *_ = accessor.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-    file = RasterFile(
-        None if is_file_replaced(manager) else manager, dataset.nodata, dataset.profile
-    )
+    manager = None if is_file_replaced(manager) else manager
+    file = RasterFile(manager, dataset.nodata, dict(dataset.profile))
     return constructor, arguments, {**state, "_manager": file}
 
 
