@@ -10,7 +10,13 @@ import tempfile
 import numpy as np
 import rasterio
 import rioxarray
-from _support import IS_CONTROL, call_directly, describe_outcome, exit_with_comparison, start_cluster
+from _support import (
+    IS_CONTROL,
+    call_directly,
+    describe_outcome,
+    exit_with_comparison,
+    start_cluster,
+)
 
 import caravel
 
