@@ -1,6 +1,6 @@
 """Guards the memory that a call's values share, where `aliases` cannot keep it shared."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -69,10 +69,22 @@ def guard_arguments(
                 add_region(buffer_key, *buffer_region)
         if values := [item for item in values if _may_overlap_unlinked(item, capture)]:
             overlaps = RegionTable(values).find_overlaps(capture.array_regions)
-            add_global_overlaps(key, [x for x in overlaps if not _is_linked(*x[0], capture)])
+            add_global_overlaps(key, _filter_unlinked_overlaps(overlaps, capture))
     return {
         key: Call(guard_regions, arguments[key], *items.values()) for key, items in regions.items()
     }
+
+
+def _filter_unlinked_overlaps(
+    overlaps: Iterable[tuple[Region, Region]], capture: FunctionCapture
+) -> Iterator[tuple[Region, Region]]:
+    """Test each region once, since one array can overlap thousands of global views."""
+    is_linked: dict[tuple[int, int], bool] = {}
+    for (value, index), global_region in overlaps:
+        if (key := (id(value), index)) not in is_linked:
+            is_linked[key] = _is_linked(value, index, capture)
+        if not is_linked[key]:
+            yield (value, index), global_region
 
 
 def _may_overlap_unlinked(value: Any, capture: FunctionCapture) -> bool:
