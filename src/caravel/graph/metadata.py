@@ -14,7 +14,8 @@ import msgspec
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.run_metadata import decode_metadata
 from caravel.serialization.class_scope import ClassScope
-from caravel.serialization.classes import resolve_global_class
+from caravel.serialization.classes import describe_class_layout, resolve_global_class
+from caravel.serialization.foreign_code import PYTHON_MINOR_VERSION, foreign_version
 from caravel.serialization.modules.code_paths import GlobalPath
 from caravel.serialization.task_state.constants import create_client_table
 from caravel.serialization.values import deserialize_value
@@ -37,13 +38,23 @@ def create_run_scope(metadata: bytes) -> ClassScope:
     decoded = decode_metadata(metadata)
     resolve_class = functools.partial(_resolve_run_class, decoded.class_definitions)
     constants = create_client_table(decoded.constants_key, decoded.constant_names)
-    return ClassScope(resolve_class, constants)
+    is_native = decoded.python_version == PYTHON_MINOR_VERSION
+    return ClassScope(resolve_class, constants, "" if is_native else decoded.python_version)
 
 
 def _resolve_run_class(definitions: bytes, token: str) -> type | None:
     from caravel.serialization.imported_classes import resolve_run_class  # Few results need it.
 
-    return resolve_run_class(definitions, token)
+    cls = resolve_run_class(definitions, token)
+    if cls is not None and foreign_version.get():  # A token has a digest of its bytecode.
+        own_class = getattr(sys.modules["__main__"], cls.__qualname__, None)
+        if (
+            isinstance(own_class, type)
+            and own_class.__module__ == cls.__module__
+            and describe_class_layout(own_class) == describe_class_layout(cls)
+        ):
+            return own_class
+    return cls
 
 
 def list_run_code(metadata: bytes) -> tuple[dict[str, type], list[type | GlobalPath]]:

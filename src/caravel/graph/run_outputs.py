@@ -48,9 +48,10 @@ def create_output_nodes(
         arguments = source.output.run_id, source.output.reference.task_index
         nodes.append(Node(get_output, arguments, binding=binding))
         nodes[-1].source = source
-    # A class has another token here if this process has read an equally named one of another run.
+    # A class has another token here if this process has read an equally named one of another run,
+    # or if it is the script's own, and the run had another Python version.
     if any(
-        is_imported_class(cls) and register_class(cls) != token
+        (is_imported_class(cls) or cls.__module__ == "__main__") and register_class(cls) != token
         for token, cls in copied_classes.items()
     ):
         function = functools.partial(rename_classes, Call(assign_class_tokens, copied_classes))

@@ -19,6 +19,7 @@ class RunMetadata(Record):
     # The globals of local modules that outputs may refer to: a module's name, and attributes.
     # None in a run of a release before 0.5.0.
     local_paths: list[tuple[str, tuple[str, ...]]] | None = None
+    python_version: str = ""  # That of its bytecode, such as "3.11". Only replies have it.
 
 
 def remove_code(metadata: RunMetadata) -> RunMetadata:
@@ -30,7 +31,18 @@ def remove_code(metadata: RunMetadata) -> RunMetadata:
         metadata.compressed_task_keys,
         metadata.local_class_names,
         local_paths=[],
+        python_version=metadata.python_version,
     )
+
+
+def add_python_version(metadata: bytes, python_version: str | None) -> bytes:
+    """Return `metadata` unchanged if it is invalid, which only its reader reports."""
+    try:
+        decoded = decode_metadata(metadata)
+    except Exception:
+        return metadata
+    decoded.python_version = python_version or ""
+    return encode_metadata(decoded)
 
 
 def encode_metadata(metadata: RunMetadata) -> bytes:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from caravel.serialization.canonical import compute_class_digest
 from caravel.serialization.classes import loaded_class_digests, run_class_resolver
+from caravel.serialization.foreign_code import foreign_version
 from caravel.serialization.task_classes import scope_classes
 from caravel.serialization.task_state.constants import ConstantTable
 from caravel.serialization.task_state.live_state import scope_constants
@@ -19,9 +20,10 @@ class ClassScope:
         self,
         resolve_run_class: Callable[[str], type | None] | None = None,
         constants: ConstantTable | None = None,
+        other_version: str = "",
     ) -> None:
         """A client passes the arguments to read the outputs of one run."""
-        self._constants = constants
+        self._constants, self._other_version = constants, other_version
         self._classes: dict[str, type] = {}  # Those that tasks have defined.
         self._resolve_run_class = resolve_run_class
 
@@ -29,8 +31,10 @@ class ClassScope:
         self._reset_token = scope_classes.set(self._classes)
         self._resolver_reset_token = run_class_resolver.set(self._resolve_run_class)
         self._constants_reset_token = scope_constants.set(self._constants)
+        self._version_reset_token = foreign_version.set(self._other_version)
 
     def __exit__(self, error_type: object, *_: object) -> None:
+        foreign_version.reset(self._version_reset_token)
         scope_constants.reset(self._constants_reset_token)
         run_class_resolver.reset(self._resolver_reset_token)
         scope_classes.reset(self._reset_token)

@@ -18,6 +18,7 @@ from caravel.serialization.annotations import ANNOTATION_REDUCERS
 from caravel.serialization.classes import find_library_metaclass
 from caravel.serialization.container_views import CONTAINER_REDUCERS
 from caravel.serialization.enum_classes import create_enum, list_member_rows
+from caravel.serialization.foreign_code import create_refusing_code, foreign_version
 from caravel.serialization.geometry_objects import GEOMETRY_REDUCERS
 from caravel.serialization.modules.locations import (
     SCRIPT_NAMES,
@@ -151,6 +152,9 @@ def _reduce_code(code: types.CodeType) -> tuple[Any, ...]:
 
 
 def _create_code(file_name: str, *arguments: Any) -> types.CodeType:
+    if foreign_version.get():
+        qualified_name, free_names = arguments[12], arguments[16]
+        return create_refusing_code(qualified_name, len(free_names))
     return types.CodeType(*arguments).replace(co_filename=file_name)
 
 

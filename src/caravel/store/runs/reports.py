@@ -10,6 +10,7 @@ from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.limits import MAX_REPORTED_FUNCTION_COUNT
 from caravel.protocol.plan import unpack_indices
 from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.protocol.run_metadata import add_python_version
 from caravel.protocol.task_warnings import find_warning_lines
 from caravel.store.runs.record import FaultCounts, RunRecord
 from caravel.store.runs.task_graph import TaskGraph
@@ -66,8 +67,12 @@ def build_run_result(
             if (output := record.outputs[graph.get_result_index(index)])
         ]
     lines = find_warning_lines(log.text for log in record.logs)
-    metadata, usage = record.plan.metadata, compute_run_usage(record)
+    metadata, usage = _get_metadata(record), compute_run_usage(record)
     return RunResult(info, list(filter(None, outputs)), metadata, warning_lines=lines, usage=usage)
+
+
+def _get_metadata(record: RunRecord) -> bytes:
+    return add_python_version(record.plan.metadata, record.plan.python_version)
 
 
 def build_partial_result(record: RunRecord, graph: TaskGraph, start: int) -> RunResult:
@@ -77,7 +82,7 @@ def build_partial_result(record: RunRecord, graph: TaskGraph, start: int) -> Run
         for index in record.committed_output_indices[start:]
         if (output := record.outputs[index])
     ]
-    metadata = record.plan.metadata if outputs and not start else b""
+    metadata = _get_metadata(record) if outputs and not start else b""
     return RunResult(build_run_info(record), outputs, metadata)
 
 
