@@ -25,3 +25,23 @@ def test_worker_keeps_its_outputs_until_a_shard_reports_no_peer(has_peers, elaps
     scheduler.handle_store_message(0, Ownership([], [], {RUN_ID: [Mock()]}, [], has_peers))
     host.get_time = lambda: 100.0 + elapsed_s
     assert scheduler.is_drained() == is_drained
+
+
+@pytest.mark.parametrize("is_leader_silent", [False, True])
+def test_worker_waits_for_idle_peers_only_after_a_silent_leader(is_leader_silent):
+    host = Mock(get_time=lambda: 0.0)
+    scheduler = Scheduler("local:1/a", 8, 1 << 30, host, Mock(get_memory_size=lambda: 0))
+    reply = Ownership([], [], {RUN_ID: [Mock()]}, [], has_peers=False)
+    scheduler.handle_store_connect(0)
+    scheduler.state.track_run(RUN_ID)
+    scheduler.handle_store_message(0, reply)
+    scheduler.start_drain()
+    if not is_leader_silent:
+        scheduler.handle_store_message(0, reply)
+    for _ in range(2):  # The first replica redirects the worker.
+        scheduler.handle_store_connect(0)
+    scheduler.handle_store_message(0, reply)
+    assert scheduler.is_drained() != is_leader_silent
+    host.get_time = lambda: 100.0
+    scheduler.handle_store_message(0, reply)
+    assert scheduler.is_drained()

@@ -211,6 +211,24 @@ def test_readers_copy_is_tried_before_a_restore(has_exited):
     assert (run.record.status == "failed") == has_exited
 
 
+@pytest.mark.parametrize("is_restore_first", [False, True])
+@pytest.mark.parametrize("has_reader_exited", [False, True])
+def test_silent_reader_with_a_copy_has_time_to_return(is_restore_first, has_reader_exited):
+    run = commit_root_and_reader()
+    if is_restore_first:
+        run.report_output("w3", ROOT)
+    run.table.release_worker("w1", True)
+    if is_restore_first:
+        run.commit_task("w3", ROOT, b"other")
+    assert run.record.outputs[ROOT].holder == "w2"
+    run.table.release_worker("w2", has_reader_exited)
+    run.report_output("w3", ROOT)
+    run.claim_task("w3", ROOT)
+    run.commit_task("w3", ROOT, b"other")
+    assert (run.record.status == "failed") == has_reader_exited
+    assert has_reader_exited or run.record.outputs[ROOT].holder == "w2"
+
+
 def test_restore_goes_to_the_leader_if_the_reporter_has_another_cpu_type():
     run = RunDriver([[], [0]])
     run.commit_task("w1+avx512", 0)

@@ -22,14 +22,27 @@ def is_holder_released(run: ActiveRun, output: OutputReference) -> bool:
     return output.holder not in run.context.live_worker_ids
 
 
+def has_holder_exited(run: ActiveRun, holder: WorkerId) -> bool:
+    is_live = holder in run.context.live_worker_ids
+    return not is_live and run.record.released_holders.get(holder, False)
+
+
 def is_holder_lost(run: ActiveRun, output: OutputReference) -> bool:
     """Return False if the holder may only be slow, paused or cut off."""
     holder = output.holder
     if holder is None:
         return run.context.rules.version > 1
-    if run.record.released_holders.get(holder) and holder not in run.context.live_worker_ids:
+    if has_holder_exited(run, holder):
         return True
     return holder in run.get_fault_counts(output.task_index).tried_reader_ids
+
+
+def may_holder_return(run: ActiveRun, output: OutputReference) -> bool:
+    """Unlike `is_holder_lost`, allow for a reader with a copy that was released for its silence."""
+    is_silent = run.record.released_holders.get(output.holder or "") is False
+    if is_silent and is_holder_released(run, output) and run.context.rules.version >= 4:
+        return True
+    return not is_holder_lost(run, output)
 
 
 def redirect_to_copy(

@@ -6,6 +6,7 @@ from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import HoldersSuspected
 from caravel.store.runs.attempts import abandon_task
+from caravel.store.runs.holders import has_holder_exited
 from caravel.store.runs.lineage import restore_lineage
 from caravel.store.runs.restores import restore_awaited_output
 from caravel.store.runs.run import ActiveRun
@@ -19,6 +20,11 @@ def release_worker(
     held_outputs = [item for item in run.record.outputs if item and item.holder == worker_id]
     if held_outputs:
         run.record.released_holders[worker_id] = has_exited
+    if not has_exited and run.context.rules.version >= 4:
+        for output in held_outputs:
+            faults = run.record.fault_counts.get(output.task_index)
+            if faults and faults.lost_holder and has_holder_exited(run, faults.lost_holder):
+                faults.lost_holder = None  # Only the silent reader can still return with a copy.
     for handle in run.ownership.list_handles(worker_id):
         if handle.task_index in run.record.assignments:  # A restore can end with an earlier one.
             _release_task(run, handle.task_index, worker_id, has_exited, returned_ids)

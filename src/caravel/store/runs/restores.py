@@ -9,6 +9,7 @@ from caravel.store.runs.holders import (
     find_untried_reader,
     is_holder_lost,
     is_holder_released,
+    may_holder_return,
     move_output,
     redirect_to_copy,
 )
@@ -206,7 +207,7 @@ def abandon_restore(
     reported_outputs = [item for item in outputs if run.record.assignments[item.task_index].waiters]
     if all(output.holder != failed_output.holder for output in reported_outputs):
         outputs = [failed_output]  # No reader has tried its holder, so the blocked ones do.
-    if all(is_holder_lost(run, output) for output in outputs):
+    if not any(may_holder_return(run, output) for output in outputs):
         timeout_s = 0
     elif failure.kind == "digest_mismatch":
         max_count = run.context.rules.max_mismatched_restore_count

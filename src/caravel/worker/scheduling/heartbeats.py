@@ -22,6 +22,8 @@ from caravel.worker.scheduling.tasks import LocalRun
 HEARTBEAT_INTERVAL_S = 0.7
 BUSY_HEARTBEAT_INTERVAL_S = 2.0
 IDLE_HEARTBEAT_INTERVAL_S = 9.0
+# An idle worker notices a silent leader only at its next heartbeat.
+PEER_RETURN_TIMEOUT_S = IDLE_HEARTBEAT_INTERVAL_S + 3.0
 EXTRA_HEARTBEAT_DELAY_S = 0.15
 # Below this share of the memory limit, the objects of finished runs can wait for a later reply.
 NEGLIGIBLE_MEMORY_SHARE = 1 / 16
@@ -45,6 +47,7 @@ class _ShardState:
     has_stale_report: bool = False  # Of resources. It is corrected once the worker has no run.
     has_extra_heartbeat: bool = False
     is_drained: bool = False
+    peer_return_deadline: float = -math.inf  # Until then, the leader may lack idle workers.
     sent_count: int = 0  # Of the heartbeats to all shards, up to this shard's last.
 
 
@@ -82,7 +85,12 @@ class HeartbeatExchange:
     def handle_connect(self, shard_index: int) -> None:
         """The caller sends the connection's first heartbeat, after all repeated commands."""
         self._state.set_shard_suspended(shard_index, True)
-        self._shards[shard_index] = _ShardState()
+        previous = self._shards.get(shard_index) or _ShardState()
+        deadline = previous.peer_return_deadline
+        has_unanswered_message = previous.is_awaiting_reply or self._commands.pending
+        if has_unanswered_message and not previous.is_new_connection:
+            deadline = self._host.get_time() + PEER_RETURN_TIMEOUT_S
+        self._shards[shard_index] = _ShardState(peer_return_deadline=deadline)
 
     def check_ownership(self, spec: TaskSpec, on_answer: Callable[[bool], None]) -> None:
         """Tell `on_answer` whether this worker owns the task. A run's end calls nothing."""
@@ -240,7 +248,8 @@ class HeartbeatExchange:
                 shard.has_stale_report = True
         is_unconfirmed = bool(self._confirmations) and self._resolve_confirmations(shard, ownership)
         has_mismatch = any(list(map(self._reconcile_run, ownership.runs)))
-        shard.is_drained = (state.is_draining and not ownership.has_peers) or (
+        is_alone = not ownership.has_peers and self._host.get_time() >= shard.peer_return_deadline
+        shard.is_drained = (state.is_draining and is_alone) or (
             shard.can_confirm_drain
             and not ownership.needed_outputs
             and not any(report.task_count for report in ownership.runs)
