@@ -8,10 +8,13 @@
 - **Tests:** `httpx_client_loses_its_authorities.py`, and case `K35` of `partly_fixed_context_differs.py`. No such Python build was tested.
 - **Cost:** The authorities are sent with each function. Not measured.
 
-## Still open
+## Directories of authorities
 
-No attempt was built, and the following is an argument, not a proof.
-A directory of authorities in addition to a file is not sent. OpenSSL reads it only during a handshake, and neither `ssl` nor OpenSSL has a
-call that lists a store's directories. The context is also created before Caravel can see it. Refusing each context that may have a
-directory would refuse `ssl.create_default_context()`. The task trusts less than the client, and fails with a verification error.
-`tests/regressions/known/httpx_client_loses_its_directory.py` is the expected failure.
+A directory in addition to a file was not sent, so the task trusted less than the client. OpenSSL reads it only during a handshake, and no
+call lists a store's directories.
+
+- **Fix:** With OpenSSL 3, the client reads the paths from the private `BY_DIR` structure of the store's lookup, and sends the authorities in
+  their hashed files. A context with only a directory is therefore no longer refused. It was tested with OpenSSL 3.0 and 3.6.
+- **Test:** `tests/regressions/known/httpx_client_loses_its_directory.py`.
+- **Cost:** Each context's directories are read once. A store without one gets an empty lookup. Not measured.
+- **Limits:** Other TLS libraries have other layouts, and some Python builds hide OpenSSL's symbols. There, the directory is still omitted.

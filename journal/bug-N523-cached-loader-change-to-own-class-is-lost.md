@@ -11,5 +11,4 @@ the attributes whose names start with an underscore, since those may be caches.
 
 **Tests.** `tests/regressions/executor_state/cached_loader_change_to_own_class_is_lost.py`, and `cached_loaders_and_instances_of_other_classes` in `tests/programs/task_state.txt`.
 
-**Cost.** A larger snapshot for each of a cache's first eight misses; not measured. A subclass of a SciPy sparse array is a plain class, so a read that fills
-its private cache counts as a change, and the loader runs for each task. This fix did not alter that.
+**Cost.** A larger snapshot for each of a cache's first eight misses; not measured. For a subclass of a SciPy sparse array, see N576.

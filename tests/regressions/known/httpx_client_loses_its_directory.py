@@ -1,4 +1,3 @@
-# known-issue: K35
 # requires: openssl
 """K35: a rebuilt `httpx.Client` lacks a directory of authorities that it has beside a file.
 
@@ -27,6 +26,8 @@ PROGRAM = """
     def get_status(port):
         return SESSION.get(f"https://127.0.0.1:{port}/").status_code
     compare_call("K35 directory of authorities", client, get_status, server.server_port)
+    SESSION = httpx.Client(verify=ssl.create_default_context(capath="authorities"), trust_env=False)
+    compare_call("K35 only a directory", client, get_status, server.server_port)
 """
 
 run_programs({"K35": PROGRAM})

@@ -1,7 +1,9 @@
 """The settings of the `ssl.SSLContext` of an `httpx.Client`."""
 
+import contextlib
 import ctypes
 import functools
+import glob
 import importlib
 import os
 import weakref
@@ -15,7 +17,7 @@ _ATTRIBUTE_NAMES = (
     "options",
 )
 
-# By context, the size of its certificate store and the authorities in it.
+# By context, the size and directories of its certificate store, and the authorities in those.
 _authorities = weakref.WeakKeyDictionary[Any, tuple[object, bytes]]()
 
 
@@ -81,17 +83,65 @@ def _read_attributes(context: Any) -> Settings:
 
 
 def _read_authorities(context: Any) -> bytes:
-    counts = context.cert_store_stats()
-    if (entry := _authorities.get(context)) is None or entry[0] != counts:
-        entry = _authorities[context] = counts, b"".join(sorted(context.get_ca_certs(True)))
+    key = context.cert_store_stats(), (directories := _list_directories(context))
+    if (entry := _authorities.get(context)) is None or entry[0] != key:
+        certificates = {*context.get_ca_certs(True), *_read_directories(directories)}
+        entry = _authorities[context] = key, b"".join(sorted(certificates))
     return entry[1]
+
+
+def _read_directories(directories: list[str]) -> list[bytes]:
+    """Return the authorities in the files that OpenSSL would read during a handshake."""
+    if not directories:
+        return []
+    ssl = importlib.import_module("ssl")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    for directory in directories:
+        for path in glob.glob(os.path.join(glob.escape(directory), "[0-9a-f]" * 8 + ".[0-9]")):
+            with contextlib.suppress(OSError):  # OpenSSL skips a dangling link too.
+                context.load_verify_locations(path)
+    return list(context.get_ca_certs(True))
+
+
+def _list_directories(context: object) -> list[str]:
+    """No call lists them, so this reads `BY_DIR` of OpenSSL 3's crypto/x509/by_dir.c.
+
+    Its second field is a stack of entries, and the first field of an entry is its path.
+    """
+    ssl = importlib.import_module("ssl")
+    is_known = ssl.OPENSSL_VERSION.startswith("OpenSSL 3.") and _load_certificate_getter()
+    if not (is_known and issubclass(type(context), ssl.SSLContext)):
+        return []
+    read_pointer = ctypes.c_void_p.from_address
+    store = _call_openssl(
+        "SSL_CTX_get_cert_store", read_pointer(id(context) + object.__basicsize__)
+    )
+    # It returns the store's lookup of that method, after adding an empty one if there is none.
+    lookup = _call_openssl("X509_STORE_add_lookup", store, _call_openssl("X509_LOOKUP_hash_dir"))
+    if not (lookup and (address := _call_openssl("X509_LOOKUP_get_method_data", lookup).value)):
+        return []
+    stack, paths = read_pointer(address + ctypes.sizeof(ctypes.c_void_p)), list[str]()
+    while stack and (entry := _call_openssl("OPENSSL_sk_value", stack, len(paths)).value):
+        paths.append(os.fsdecode(ctypes.c_char_p.from_address(entry).value or b""))
+    return paths
+
+
+def _call_openssl(function_name: str, *arguments: object) -> ctypes.c_void_p:
+    """Call a function that returns a pointer."""
+    function = getattr(_load_openssl(), function_name)
+    function.restype = ctypes.c_void_p
+    return ctypes.c_void_p(function(*arguments))
+
+
+@functools.cache
+def _load_openssl() -> Any:
+    return ctypes.PyDLL(getattr(importlib.import_module("_ssl"), "__file__", None))
 
 
 @functools.cache
 def _load_certificate_getter() -> Any:
     """Return OpenSSL's `SSL_CTX_get0_certificate`, or None if this Python does not export it."""
-    library = ctypes.PyDLL(getattr(importlib.import_module("_ssl"), "__file__", None))
-    if (getter := getattr(library, "SSL_CTX_get0_certificate", None)) is not None:
+    if (getter := getattr(_load_openssl(), "SSL_CTX_get0_certificate", None)) is not None:
         getter.argtypes, getter.restype = [ctypes.c_void_p], ctypes.c_void_p
     return getter
 

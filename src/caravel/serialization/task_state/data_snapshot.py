@@ -8,7 +8,7 @@ import types
 from collections.abc import Collection, Iterable
 from typing import Any
 
-from caravel.serialization.classes import is_frozen_dataclass
+from caravel.serialization.classes import has_base_class, is_frozen_dataclass
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.mutability import is_mutable
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE
@@ -31,6 +31,8 @@ _CONTAINER_TYPES = frozenset(
 )
 _SEQUENCE_TYPES = tuple, list, set, frozenset, collections.deque
 _IGNORED_TYPES = enum.Enum, types.ModuleType, types.BuiltinFunctionType, property
+_SPARSE_CLASSES = frozenset({("scipy", "_cs_matrix")})
+_SPARSE_CACHE_NAMES = "_has_canonical_format", "_has_sorted_indices"
 
 FilledProperty = tuple[object, str, object]
 """An instance, and the name and value of one of its cached properties."""
@@ -127,10 +129,10 @@ def _is_user_class(cls: type) -> bool:
 
 @functools.lru_cache(1024)
 def _find_lazy_names(cls: type) -> frozenset[str]:
-    """Return the names of the cached properties."""
+    """Return the names of the cached properties, and of the flags that a SciPy read stores."""
     return frozenset(
         name
         for base in cls.__mro__
         for name, item in vars(base).items()
         if issubclass(type(item), functools.cached_property)
-    )
+    ).union(_SPARSE_CACHE_NAMES if has_base_class(cls, _SPARSE_CLASSES) else ())
