@@ -213,9 +213,14 @@ def _detach_finalizers(value: object) -> None:
                 finalizer.detach()
 
 
-def _only_deletes(function: Any) -> bool:
+def _unwrap_partial(function: Any) -> Any:
     while type(function) is functools.partial:
         function = function.func
+    return function
+
+
+def _only_deletes(function: Any) -> bool:
+    function = _unwrap_partial(function)
     name = getattr(function, "__name__", "")
     if _DELETION_NAME.fullmatch(name) and not _is_user_function(function):
         return True
@@ -297,6 +302,7 @@ def _iterate_callees(
         elif item.positions in positions and item.opname.startswith("LOAD_"):
             callee = None if item.opname == "LOAD_ATTR" else bound_values.get(item.argval)
             if item.argval not in nested_names:
+                callee = _unwrap_partial(callee)
                 yield getattr(callee, "__name__", str(item.argval)), callee
             positions.discard(item.positions)
     if positions:  # Such as the callee of `hooks[0]()`.

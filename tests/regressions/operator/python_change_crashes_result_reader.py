@@ -1,4 +1,5 @@
 # requires: CARAVEL_OTHER_PYTHON
+# marks: slow
 # case:
 # case: --get-output
 """UPG8, P4: after "Change the Python version", a stored result crashes the process that reads it.
