@@ -41,9 +41,11 @@ expression object as one built outside, and Dask warns that it ignores them. The
 the array's annotations. Both are built before Caravel is called, and possibly before it is imported. The `annotations` case is the
 expected failure.
 
-## Still open
-
 **Other stores.** Zarr's `Store` has no conditional write, and a subclass or a wrapper may write in its own way, so the swap cannot
 bypass it. Two clients or submitted runs can lose a write to one chunk there, as two processes with Dask's synchronous scheduler can.
 That also holds for a server without conditional PUTs. No swap was built for other file systems of fsspec, such as gcsfs and adlfs, or
 for obstore's `LocalStore`. `test_writers_of_other_stores_may_write_parts_of_one_chunk` is the expected failure.
+
+Two attempts were built for that test. One read the chunk again through the store's own `get` just before its `set`, and repeated the
+write after a change. The other writer still fell between those calls, and its column was lost. The second refused each write of a part
+of a chunk to such a store. It cannot see whether another writer exists, so it also refuses a single `to_zarr(append_dim=...)`.

@@ -22,9 +22,13 @@ A task that is fused with its write [returns that write as a graph](bug-N415-sep
 **Cost.** The data that is updated in place passes through the store once. A graph with a writer is converted twice. Each array chunk from
 the user's code is one more task, and must be picklable: `map_blocks` and `to_zarr` of 256 MB took 1.0 to 1.5 s, against 1.0 s.
 
-## Still open
+## Given up
 
 A computed path that is read by native code or a child process, or that names a remote file outside Zarr, is not noticed. Such a read
-passes through no Python call that a task can observe, and no attempt was built. inotify on the worker could notice reads of local files: it does not name the reader, but a false
-positive costs only a checkpoint. Another rule is to checkpoint all that the user's code gives to an existing target. Then each ordinary repeat of a pipeline needs room for its whole
-output in the store, and fails without it. `test_read_in_native_code_is_checkpointed` is the expected failure.
+passes through no Python call that a task can observe. `test_read_in_native_code_is_checkpointed` is the expected failure.
+
+One attempt was built: a task counted as a reader whenever its graph overwrites local files. That test then passed. But each ordinary
+repeat of a pipeline stored its whole output (the `csv-False` case of `test_read_of_a_computed_path_is_checkpointed_if_it_is_written`),
+and `unpicklable_chunk_is_not_written.py csv`, which is right in 0.4.0, failed with `SerializationError` (N401).
+
+inotify on the worker was not tried. It would cover only local files, and needs a watch for each directory.

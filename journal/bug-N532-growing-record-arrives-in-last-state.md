@@ -6,6 +6,15 @@
 
 **Cause.** `_record_attribute` stops copying after 1,000 growths, which bounds the memory (N404).
 
-**Still open.** No fix was built, for lack of time. 0.4.0 has the last state from the first yield on.
-
 **Tests.** `tests/regressions/state/growing_record_arrives_in_last_state.py`, an expected failure.
+
+## Given up
+
+Two attempts were built, and measured with one record whose list grows at each of 8,000 yields.
+
+- Without the bound, the script passes. But that generator took 29 s of CPU time and 690 MB instead of 0.7 s and 36 MB, and its output
+  had 94 MB instead of 1.4 MB. The copies are quadratic, which is N404 again.
+- An error at the bound refuses that generator, although a reader that counts the items or keeps the last one is right today.
+
+The producer cannot know which reader follows. Sending only the appended members was not built: each yield would still have to compare
+all earlier ones. 0.4.0 has the last state from the first yield on.

@@ -23,8 +23,10 @@ by then, and the message now says so.
 removed the output, or if a write to a bucket had only fill values; beside another target, that case gets the error. A repeat makes one
 request for each earlier rewrite, and tests chunks for existence until it finds one. The time was not measured.
 
-## Still open
+## Given up
 
-A bucket has no marker, so an unfinished run that has lost its chunks looks like one that has written none. The repeat returns that run,
-because the documented retry of `submit` must not start a second one. No fix was built for this form.
+A bucket has no marker, so an unfinished run that has lost its chunks looks like one that has written none. The repeat returns that run.
 `test_keyed_repeat_of_an_unfinished_overwrite_writes_again` is the expected failure.
+
+One attempt was built: missing chunks in a bucket counted for an unfinished run too. That test then passed, but the documented retry of
+`submit` started a second run (`test_keyed_repeat_of_a_pending_write_returns_its_run`).

@@ -102,6 +102,14 @@ def test_keyed_repeat_of_an_overwrite_writes_again(client, store):
         assert target[:].all()
 
 
+def test_keyed_repeat_of_a_pending_write_returns_its_run(client, store):
+    _, write = build_overwrite(store)
+    options = {"idempotency_key": str(store)[-100:], "pool": "without-workers"}
+    runs = [client.submit(write, **options) for _ in range(2)]
+    runs[0].cancel()
+    assert runs[0].id == runs[1].id
+
+
 def wait_for_file(path):
     while not path.exists():
         time.sleep(0.05)
