@@ -15,4 +15,4 @@ file open, but a pickled manager opens its path again.
 **Tests.** `tests/regressions/state/loaded_raster_reopens_removed_file.py` and `test_loaded_raster_keeps_the_profile_of_its_file`.
 
 **Cost.** The pickle of such an array has its profile. The time was not measured. `clip(from_disk=True)` and a warped view still
-need the file. If the file of an output is replaced after its task, rioxarray reads the new profile, as in 0.4.0.
+need the file.

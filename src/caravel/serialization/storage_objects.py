@@ -155,8 +155,14 @@ class RasterFile:
     def acquire(self) -> Any:
         if self._manager is not None:
             with contextlib.suppress(OSError):
-                return self._manager.acquire()
+                # The manager of an output opens whichever file has the path now.
+                if self._has_same_profile(dataset := self._manager.acquire()):
+                    return dataset
         return RasterFile(None, self.nodata, self.profile.copy())  # `to_raster` changes it.
+
+    def _has_same_profile(self, dataset: Any) -> bool:
+        profile = {**dataset.profile, "nodata": repr(dataset.nodata)}  # It may be NaN.
+        return profile == {**self.profile, "nodata": repr(self.nodata)}
 
 
 def _reduce_raster_accessor(accessor: Any) -> Any:
