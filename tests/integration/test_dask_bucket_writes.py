@@ -115,7 +115,7 @@ def wait_for_file(path):
         time.sleep(0.05)
 
 
-@pytest.mark.xfail(strict=True, reason="N537: a bucket has no marker of an unfinished run")
+@pytest.mark.xfail(strict=True, reason="N537: a bucket has no birth times")
 def test_keyed_repeat_of_an_unfinished_overwrite_writes_again(client, store, tmp_path):
     try:
         for _ in range(2):

@@ -1,7 +1,8 @@
 """A repeated idempotency key writes again only if the target has lost the data of its run."""
 
-import os
+import time
 
+import dask
 import dask.array as da
 import dask.dataframe as dd
 import numpy as np
@@ -11,8 +12,15 @@ import xarray as xr
 import zarr
 
 import caravel
+from caravel.birth_times import read_birth_time
 
 TIMEOUT_S = 120
+
+
+@pytest.fixture(autouse=True)
+def require_birth_times(tmp_path):
+    if read_birth_time(str(tmp_path)) is None:
+        pytest.skip("the file system has no birth times")
 
 
 def build_dataset():
@@ -54,6 +62,7 @@ def test_only_a_repeat_that_empties_the_target_runs_again(client, tmp_path, kind
         assert (repeat.is_repeat, repeat.id) == (True, run.id)
         if index == 1:
             run.delete()
+            time.sleep(1)  # The ID of a deleted run has its time in whole seconds.
 
 
 def test_repeated_compute_writes_again(client, tmp_path):
@@ -74,19 +83,19 @@ def test_each_region_of_a_replaced_array_is_written_again(client, tmp_path):
 
 def test_write_of_fill_values_is_not_repeated(client, tmp_path):
     target = zarr.open_array(tmp_path, mode="w", shape=4, chunks=2)
-    os.utime(tmp_path / "zarr.json", (1, 1))
     write = da.zeros(4, chunks=2).to_zarr(target, compute=False)
     assert run_with_key(client, write, tmp_path).id == run_with_key(client, write, tmp_path).id
 
 
 @pytest.mark.parametrize("kind", ["array", "parquet"])
-def test_unfinished_run_is_replaced_only_if_its_marker_is_gone(client, tmp_path, kind):
+def test_unfinished_run_is_replaced_only_if_its_directory_is(client, tmp_path, kind):
     def submit_write(write, **options):
         return client.submit(write, idempotency_key=str(tmp_path)[-100:], **options)
 
     run = submit_write(write := build_write(kind, tmp_path), pool="without-workers")
     try:
         assert submit_write(write).id == run.id
+        time.sleep(0.05)  # The clock of a file system advances once per kernel tick.
         submit_write(build_write(kind, tmp_path)).result(TIMEOUT_S)
         assert read_total(kind, tmp_path) == 4
     finally:
@@ -116,3 +125,36 @@ def test_repeated_append_reports_the_extended_target(client, tmp_path):
     with pytest.raises(caravel.IdempotencyKeyError, match="append_dim has extended"):
         append_dataset()
     assert zarr.open_array(tmp_path / "rain")[:8].tolist() == [1] * 8
+
+
+@pytest.mark.parametrize("kind", ["dataset", "parquet"])
+def test_successor_of_an_emptied_target_is_not_repeated(client, tmp_path, kind):
+    def append_line(_write):
+        with open(tmp_path / "log", "a") as file:
+            file.write("done\n")
+
+    def run_successor():
+        write = build_write(kind, tmp_path / "output")
+        run_with_key(client, dask.delayed(append_line, pure=True)(write), tmp_path)
+
+    run_successor()
+    log = (tmp_path / "log").read_text()
+    with pytest.raises(caravel.InvalidArgumentError, match="emptied_paths"):
+        run_successor()
+    assert (tmp_path / "log").read_text() == log
+
+
+def test_dataset_is_written_again_without_birth_times(client, tmp_path, monkeypatch):
+    monkeypatch.setattr("caravel.graph.dask_overwrites.read_birth_time", lambda path: None)
+    for _ in range(2):
+        run = run_with_key(client, write := build_write("dataset", tmp_path), tmp_path)
+        assert run_with_key(client, write, tmp_path).id == run.id
+        assert read_total("dataset", tmp_path) == 4
+
+
+@pytest.mark.xfail(strict=True, reason="N537: an emptied Parquet directory needs a birth time")
+def test_parquet_is_written_again_without_birth_times(client, tmp_path, monkeypatch):
+    monkeypatch.setattr("caravel.graph.dask_overwrites.read_birth_time", lambda path: None)
+    for _ in range(2):
+        run_with_key(client, build_write("parquet", tmp_path), tmp_path)
+    assert read_total("parquet", tmp_path) == 4

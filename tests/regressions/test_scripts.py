@@ -5,10 +5,12 @@ import os
 import shutil
 import subprocess
 import sys
+import tempfile
 
 import psutil
 import pytest
 
+from caravel.birth_times import read_birth_time
 from tests.regressions.scripts import list_scripts
 
 SCRIPT_TIMEOUT_S = 900
@@ -21,6 +23,8 @@ class BugReproducedError(AssertionError):
 
 
 def is_requirement_met(name):
+    if name == "birth_times":
+        return read_birth_time(tempfile.gettempdir()) is not None
     if name.isupper():
         return name in os.environ
     return os.geteuid() == 0 if name == "root" else shutil.which(name) is not None

@@ -12,6 +12,7 @@ from caravel.client.router import ShardRouter
 from caravel.client.submission import find_keyed_run
 from caravel.protocol.client_messages import RunStatus
 from caravel.protocol.errors import InvalidArgumentError, RunNotFoundError
+from caravel.protocol.identifiers import get_generation_time
 
 if TYPE_CHECKING:
     from caravel.graph.dask_adapter import CompiledDaskGraph
@@ -39,18 +40,17 @@ async def rewrite_emptied_targets(
         info = await run.get_info(deadline.remaining_s)
         submitted_at, is_complete = info.submitted_at, info.status is RunStatus.COMPLETED
     except RunNotFoundError:  # It has been deleted.
-        submitted_at, is_complete = 0.0, True
+        submitted_at, is_complete = get_generation_time(run.id) + 1, True
     targets = graph.write_targets
-    emptied_paths = await asyncio.to_thread(
-        targets.list_emptied_paths, submitted_at, is_complete, set(graph.marker_paths)
-    )
+    emptied_paths = await asyncio.to_thread(targets.list_emptied_paths, submitted_at, is_complete)
     if not emptied_paths:
         return run
-    if targets.has_updates or len(emptied_paths) < len(targets):
+    if targets.has_other_effects or len(emptied_paths) < len(targets):
         raise InvalidArgumentError(
             f"{emptied_paths=} lack the data that run_id={run.id} with "
             f"idempotency_key={options.idempotency_key!r} writes; mode='w' and overwrite=True "
-            "empty a target while the graph is built. The graph also changes existing data, so it "
-            "did not run again; submit the writes to those paths with a new key"
+            "empty a target while the graph is built. The graph also reads or writes other "
+            "existing data, or calls functions besides its writes, so it did not run again; submit "
+            "the writes to those paths with a new key"
         )
     return await submit_graph(successor_options)

@@ -13,7 +13,7 @@ from dask.utils import key_split
 
 from caravel.graph.compiler import CompiledGraph, compile_outputs, pause_garbage_collection
 from caravel.graph.dask_annotations import AnnotatedGraph, convert_annotations
-from caravel.graph.dask_barriers import add_marker_barriers
+from caravel.graph.dask_barriers import add_marker_barriers, has_other_user_calls
 from caravel.graph.dask_client_steps import ClientSteps, extract_client_steps
 from caravel.graph.dask_concatenation import extract_concatenations
 from caravel.graph.dask_directories import create_markers, remove_markers
@@ -108,7 +108,9 @@ def compile_dask_graph(
         editor.inline_calls(lambda x: classifier.get_kind(x) is not None or is_writer_operand(x))
         replace_disk_shuffles(editor, classifier)
         reads = separate_updated_reads(editor, classifier, fuses_stores)
-        side_effects.targets.has_updates = bool(reads.checkpoint_keys)
+        side_effects.targets.has_other_effects = bool(reads.checkpoint_keys) or (
+            bool(reads.write_keys) and has_other_user_calls(editor, reads.write_keys)
+        )
         reads.checkpoint_keys |= add_marker_barriers(
             editor, classifier, side_effects.markers, has_client
         )

@@ -56,6 +56,16 @@ def add_marker_barriers(
     return checkpoint_keys
 
 
+def has_other_user_calls(editor: GraphEditor, write_keys: set[Any]) -> bool:
+    """Whether the graph calls a function of the user that none of `write_keys` depends on."""
+    ancestors = select_ancestors(editor.entries, write_keys)
+    return any(
+        any(map(_is_user_function, editor.iterate_operands(entry)))
+        for key, entry in editor.entries.items()
+        if key not in ancestors
+    )
+
+
 def _find_directory(editor: GraphEditor, classifier: OperandClassifier, task: Task) -> str | None:
     function, values = editor.resolve_call(task)
     write = find_file_write(function, values)

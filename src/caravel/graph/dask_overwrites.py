@@ -5,16 +5,17 @@ no record of it. So a repeated idempotency key can select a run whose data is go
 """
 
 import asyncio
+import collections
 import contextlib
 import dataclasses
-import glob
 import importlib
 import itertools
 import os
 import posixpath
 from typing import Any
 
-from caravel.graph.dask_locations import Location, locate_array
+from caravel.birth_times import read_birth_time
+from caravel.graph.dask_locations import Location, is_instance, locate_array
 from caravel.graph.dask_zarr import list_chunk_indices
 from caravel.listing_caches import invalidate_listings
 
@@ -25,58 +26,58 @@ _REQUEST_BATCH_SIZE = 64
 class WriteTargets:
     """What the workers of one graph write."""
 
-    # By the location of their group: the array, the index and the region of each write.
+    # By the location of their array: the array, the index and the region of each write.
     zarr_writes: dict[Location, list[tuple[Any, Any, Any]]] = dataclasses.field(
         default_factory=dict
     )
     # By the location of their directory.
     parquet_writers: dict[Any, Any] = dataclasses.field(default_factory=dict)
-    has_updates: bool = False  # The graph reads what it writes.
+    # The graph reads what it writes, or calls a function of the user that no write depends on.
+    has_other_effects: bool = False
 
     def __len__(self) -> int:
         return len(self.zarr_writes) + len(self.parquet_writers)
 
     def add_zarr_write(self, array: Any, index: Any, region: Any) -> None:
         if location := locate_array(array):
-            # A variable of a dataset may have only fill values, and so no stored chunk.
-            group = location._replace(path=posixpath.dirname(location.path))
-            key = group if array.path else location
-            self.zarr_writes.setdefault(key, []).append((array, index, region))
+            self.zarr_writes.setdefault(location, []).append((array, index, region))
 
-    def list_emptied_paths(
-        self, submitted_at: float, is_complete: bool, own_marker_paths: set[str]
-    ) -> list[str]:
+    def list_emptied_paths(self, submitted_at: float, is_complete: bool) -> list[str]:
         """Return the targets that have lost the writes of a run from the Unix time `submitted_at`.
 
-        A run that is not complete may not have written yet, so only a lost marker shows that.
+        Missing data alone does not show that: a frame may have no rows, a chunk only fill values,
+        and a consumer may have moved the files. An overwrite also creates the directory again.
         """
-        invalidate_listings(writer.fs for writer in self.parquet_writers.values())
-
-        def may_be_emptied(location: Location) -> bool:
-            if is_complete or not location.is_local:
-                return is_complete
-            pattern = os.path.join(glob.escape(location.path), ".caravel-" + "[0-9a-f]" * 16)
-            return own_marker_paths.issuperset(glob.glob(pattern))
-
         paths = []
         for location, writer in self.parquet_writers.items():
-            if may_be_emptied(location) and not _has_files(writer.fs, writer.path):
+            is_replaced = (_get_birth_time(location) or 0) > submitted_at
+            if is_replaced and not _has_files(writer.fs, writer.path):
                 paths.append(location.path)
+        groups = collections.defaultdict[str, list[Location]](list)
         for location, writes in self.zarr_writes.items():
-            writes_by_array: dict[Any, list[Any]] = {}
-            for write in writes:
-                writes_by_array.setdefault(locate_array(write[0]), []).append(write)
-            if all(
-                may_be_emptied(item)
-                and not (is_complete and _is_older_array(item, submitted_at))
-                and not _has_written_chunk(array_writes)
-                for item, array_writes in writes_by_array.items()
-            ):
+            # obstore deletes the files of an array, but not its directory.
+            is_obstore = is_instance(writes[0][0].store, "zarr.storage", "ObjectStore")
+            if is_obstore or (birth_time := _get_birth_time(location)) is None:
+                path = location.path
+                groups[posixpath.dirname(path) if writes[0][0].path else path].append(location)
+            elif birth_time > submitted_at and not _has_written_chunk(writes):
                 paths.append(location.path)
+        # Without a birth time, only a completed run's whole group without chunks counts.
+        for locations in groups.values() if is_complete else ():
+            if not any(
+                _is_older_array(item, submitted_at) or _has_written_chunk(self.zarr_writes[item])
+                for item in locations
+            ):
+                paths += [item.path for item in locations]
         return paths
 
 
+def _get_birth_time(location: Location) -> float | None:
+    return read_birth_time(location.path) if location.is_local else None
+
+
 def _has_files(file_system: Any, directory: str) -> bool:
+    invalidate_listings([file_system])
     names = map(posixpath.basename, file_system.find(directory))
     return any(name and not name.startswith(".caravel-") for name in names)
 

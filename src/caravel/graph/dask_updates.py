@@ -111,6 +111,7 @@ class UpdatedReads:
     # The tasks before a write that may read `written`, and the writes that may be fused with them.
     monitored_keys: set[Hashable] = dataclasses.field(default_factory=set)
     written: WrittenLocations | None = None
+    write_keys: set[Any] = dataclasses.field(default_factory=set)
 
 
 class _WrittenData:
@@ -271,11 +272,11 @@ def separate_updated_reads(
                 derived_keys.add(key)
     editor.keep_keys(read_keys)
     if not (written.arrays or written.has_unknown_array or written.files):
-        return UpdatedReads(read_keys)
+        return UpdatedReads(read_keys, write_keys=write_keys)
     arrays, files = frozenset(written.arrays), frozenset(written.files)
     locations = WrittenLocations(arrays, written.has_unknown_array, files)
     monitored_keys = _separate_user_code(editor, write_keys, store_keys, fuses_stores)
-    return UpdatedReads(read_keys, monitored_keys, locations)
+    return UpdatedReads(read_keys, monitored_keys, locations, write_keys)
 
 
 def _separate_user_code(

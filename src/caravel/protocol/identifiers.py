@@ -30,6 +30,11 @@ def generate_run_id(shard_index: int) -> RunId:
     return f"{shard_index:02x}{int(time.time()):08x}{os.urandom(9).hex()}"
 
 
+def get_generation_time(run_id: RunId) -> int:
+    """Return the Unix time at which the client generated `run_id`, rounded down."""
+    return int(run_id[2:10], 16)
+
+
 def generate_retry_run_id(run_id: RunId) -> RunId:
     """Return a new ID with the shard and the output blob namespace of `run_id`."""
     return generate_run_id(get_shard_index(run_id))[:_NAMESPACE_OFFSET] + run_id[_NAMESPACE_OFFSET:]

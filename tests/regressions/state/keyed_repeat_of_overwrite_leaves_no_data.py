@@ -1,4 +1,5 @@
 # marks: slow
+# requires: birth_times
 # case: zarr
 # case: parquet
 """A script that is repeated with its idempotency key reports success, and its output is gone.
