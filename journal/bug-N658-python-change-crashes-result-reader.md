@@ -10,4 +10,10 @@
   interpreter in `CARAVEL_OTHER_PYTHON`. It passed from 3.11 to 3.14.
 - **Cost:** The leader decodes and encodes the metadata once per result. Not measured.
 - **Limits:** A reader without the class gets the instance's attributes, but no methods, so its `repr` raises, and a named tuple does not load.
-  A task that takes such a run's output through `get_output` still loads a returned function or task-defined class in it unchecked. That was not tried.
+
+## Given up
+
+A task that takes such a run's output through `get_output` still loads a returned function or a task-defined class in it unchecked. The run
+then fails with an unrelated error, or its executor may crash. An output does not record whether it holds code, and an executor does not know
+its input's Python version. The attempt refused `get_output` for every run of another version, which broke the case `--get-output`, a plain
+list. Sending the version with each input was not tried. The case `--get-output --function` is the expected failure.

@@ -11,6 +11,7 @@ import graphlib
 import hashlib
 import marshal
 import operator
+import pathlib
 import pickle
 import sys
 import types
@@ -55,6 +56,8 @@ _MARSHAL_VERSION = 2
 _FINGERPRINT_PREFIX = b"caravel2"
 _CONTAINER_FUNCTION_NAMES = frozenset({("builtins", "tuple"), ("dask", "to_container")})
 _LINK_FUNCTION_NAMES = b"build_global_view", b"resolve_global_object", b"resolve_instance"
+# Their module and their reductions differ between Python versions.
+_PATH_TYPES = pathlib.PosixPath, pathlib.PurePosixPath, pathlib.PureWindowsPath
 _XARRAY_CLASS_NAMES = frozenset({("xarray", "DataArray"), ("xarray", "Dataset")})
 
 
@@ -299,7 +302,10 @@ class _GraphHasher(_BaseHasher):
             arguments = self._resolve_links(value)
             return value.task.name, self._get_function(value), arguments, value.keyword_names
         if isinstance(value, type):
-            return value.__module__, value.__qualname__, _describe_class(value)
+            module_name = "pathlib" if value.__module__ == "pathlib._local" else value.__module__
+            return module_name, value.__qualname__, _describe_class(value)
+        if type(value) in _PATH_TYPES:
+            return str(value)
         if isinstance(value, memoryview):
             return value.format, value.shape, value.tobytes()
         if type(value) is types.CellType:

@@ -109,7 +109,8 @@ class IdempotencyKeyError(InvalidArgumentError):
 def build_key_error(run_id: str, key: str) -> IdempotencyKeyError:
     return IdempotencyKeyError(
         f"run_id={run_id} already has idempotency_key={key!r} and differs in its functions, "
-        "structure or arguments, or in the run that it retries; use another key"
+        "structure or arguments, or in the run that it retries; use another key. A lambda also "
+        "differs between minor versions of Python: for such a repeat, call get_run(run_id) instead"
     )
 
 

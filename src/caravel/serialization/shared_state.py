@@ -41,7 +41,7 @@ def call_with_checks(
     function: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
 ) -> Any:
     generators = list(shared_state.generators.values())
-    initial_states = list(map(serialize_generator_state, generators))
+    initial_states = [(serialize_generator_state(item), _get_seed(item)) for item in generators]
     views = [view for view in shared_state.guarded_views if not view.dtype.hasobject]
     initial_digests = [ArrayMonitor(view).compute_digest() for view in views]
     try:
@@ -62,14 +62,19 @@ def call_with_checks(
                 "its memory with another argument or global, which the write did not reach; "
                 "write to a copy of it"
             )
-    for generator, initial_state in zip(generators, initial_states, strict=True):
-        if serialize_generator_state(generator) != initial_state:
+    for generator, (state, seed) in zip(generators, initial_states, strict=True):
+        if serialize_generator_state(generator) != state and _get_seed(generator) == seed:
             raise SharedGeneratorError(
                 f"the task drew from a {type(generator).__name__} of which other tasks have a "
                 "copy, in this run or an earlier one, so they would draw the same numbers; pass "
                 "each task its own seed, a new generator, or one of rng.spawn(task_count)"
             )
     return result
+
+
+def _get_seed(generator: Any) -> int | None:
+    """Only PyTorch's generators keep their last seed. A new one shows that the task seeded it."""
+    return generator.initial_seed() if type(generator).__module__ == "torch._C" else None
 
 
 def serialize_generator_state(generator: Any) -> bytes:

@@ -2,12 +2,14 @@
 # marks: slow
 # case:
 # case: --get-output
+# case: --get-output --function known-issue: N658
 """UPG8, P4: after "Change the Python version", a stored result crashes the process that reads it.
 
 The run stores its script's classes as bytecode, which another minor version loads and executes.
 CARAVEL_OTHER_PYTHON is an interpreter of another minor version, with this release installed.
 
 --get-output: the result is a list, and a new run takes it with `get_output`.
+--function: the result is a function that returns that list, and the new run's task calls it.
 --control: the Python version stays the same.
 """
 
@@ -32,10 +34,16 @@ class Statistics:
 
 @caravel.task
 def count_pixels(is_plain):
+    if is_function:
+        return lambda scale=3: [item * scale for item in (1, 4)]
     return [3, 12] if is_plain else Statistics(3, 12)
 
 
-is_plain = "--get-output" in sys.argv
+def read_counts(counts):
+    return counts() if is_function else list(counts)
+
+
+is_plain, is_function = "--get-output" in sys.argv, "--function" in sys.argv
 with caravel.connect() as client:
     if sys.argv[1] == "submit":
         run = client.submit(count_pixels.bind(is_plain))
@@ -44,7 +52,7 @@ with caravel.connect() as client:
     else:
         run = client.get_run(sys.argv[1])
         if is_plain:
-            run = client.submit(caravel.task(list).bind(run.get_output()))
+            run = client.submit(caravel.task(read_counts, retries=0).bind(run.get_output()))
         print(run.result(120))
 """
 
