@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from caravel.graph.compiler import pause_garbage_collection
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.plan import ReturnedGraph
+from caravel.protocol.tasks import BlobReceipt
 from caravel.store.runs.reports import build_run_result, list_blob_ids, list_tasks
 from tests.run_driver import RunDriver, build_plan, build_template
 
@@ -112,6 +113,24 @@ def test_retry_discards_an_expansion_that_derives_from_a_mismatched_output():
     assert run.claim_task("w1", 1).is_durable
     run.commit_task("w1", 1)
     assert commit_graph(run, 2, [[], [0]], template=template).specs[0].is_durable
+
+
+def test_retry_keeps_the_marks_of_renumbered_temporary_outputs():
+    run, receipts = RunDriver([[], [0], [0], []], names=["sample", *"abc"]), [BlobReceipt(0, 0, 0)]
+    run.commit_task("holder", 0)
+    commit_graph(run, 1, [[], [0]], {0: 0})  # Task 4, which the retry discards.
+    commit_graph(run, 3, [[], [0], [1]])
+    run.commit_task("w1", 5, b"tile", receipts=receipts, is_unverified=True)
+    run.commit_task("w1", 6, b"chunk", receipts=receipts, is_unverified=True, needs_checkpoint=True)
+    assert run.record.temporary_indices == {5: True, 6: False}
+    run.table.release_worker("holder", True)
+    while not run.record.status.is_final:
+        run.report_output("w1", 0)
+        run.claim_task("w1", 0)
+        run.commit_task("w1", 0, b"other")
+    run.retry_run()
+    assert run.record.outputs[5].digest == b"chunk"
+    assert run.record.temporary_indices == {4: True, 5: False}
 
 
 def test_cost_of_a_round_does_not_grow_with_the_run():

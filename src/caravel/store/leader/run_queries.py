@@ -87,6 +87,8 @@ class RunQueries:
                 _, event = self._output_watches.setdefault(run_id, (output_count, asyncio.Event()))
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(event.wait(), min(request.timeout_s, MAX_WATCH_S))
+            if run_id in runs and len(run.record.committed_output_indices) <= request.start:
+                await self._raft.confirm_read()  # A later leader may have committed outputs.
             if run_id in runs:
                 result = build_partial_result(run.record, run.graph, request.start)
                 if not result.outputs:

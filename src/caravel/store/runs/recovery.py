@@ -2,6 +2,8 @@
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import HoldersSuspected
@@ -101,6 +103,20 @@ def list_released_outputs(
             if not (is_holder and record.pending_reader_counts[index]):
                 released_indices.append(index)
     return released_indices
+
+
+def list_redirected_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReference]:
+    """Return the needed outputs that a reader, which may have no copy, took over from `holder`."""
+    record = run.record
+    return [
+        replace(output, holder=holder)
+        for index, faults in record.fault_counts.items()
+        if faults.lost_holder == holder
+        and record.pending_reader_counts[index]
+        and (output := record.outputs[index])
+        and output.holder != holder
+        and not output.is_durable
+    ]
 
 
 def list_needed_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReference]:

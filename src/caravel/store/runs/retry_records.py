@@ -97,5 +97,10 @@ def _remove_discarded_expansions(record: RunRecord) -> None:
         for index, seed in record.plan.task_seeds.items()
         if index in new_indices
     }
+    record.temporary_indices = {
+        new_indices[index]: is_optional
+        for index, is_optional in record.temporary_indices.items()
+        if index in new_indices
+    }
     record.commits = [record.commits[index] for index in new_indices]
     record.ready_indices = [record.ready_indices[index] for index in new_indices]
