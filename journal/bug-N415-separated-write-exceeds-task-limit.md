@@ -18,7 +18,7 @@ The user's function and the write of its chunk are two tasks, so that the chunk 
 
 The function and its write stay one task. If the task has read the target when it reaches the write, it returns the remaining steps as a
 graph (`graph/dask_runtime.py`). A returned graph is durable before it starts, and its parent never executes again, so it is a
-checkpoint inside the task. Lazy partitions are read to their end first, while reads are still monitored. This also fixes N401 and N408.
+checkpoint inside the task. A lazy partition is read to its end before it is returned. This also fixes N401 and N408.
 
 Writes to files always work so. Writes of array chunks are fused only if the graph would otherwise be too large, since a returned graph
 sends the target from a worker, and separate tasks have had far more testing.

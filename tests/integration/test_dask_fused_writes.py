@@ -73,11 +73,14 @@ def test_repeat_after_the_write_does_not_read_again(client, tmp_path):
     assert read_files(paths) == {"value\n1\n"}
 
 
-def test_read_in_a_lazy_partition_precedes_the_write(client, tmp_path):
+def test_lazy_partition_of_an_open_target_is_read_before_the_write(client, tmp_path):
     def increment_lines(indices):
-        for index in indices:
-            with open(os.path.join(reversed_directory[::-1], f"{index}.csv")) as file:
-                yield f"{file.read()}1"
+        file = open(os.path.join(reversed_directory[::-1], f"{indices[0]}.csv"))  # noqa: SIM115
+        return iterate_texts(file)
+
+    def iterate_texts(file):
+        with file:
+            yield f"{file.read()}1"
 
     paths, reversed_directory = create_files(tmp_path), str(tmp_path)[::-1]
     bag = db.from_sequence(range(PARTITION_COUNT), 1).map_partitions(increment_lines)

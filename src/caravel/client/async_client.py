@@ -187,10 +187,12 @@ class AsyncClient:
             await check_imported_outputs(self.router, info, outputs, deadline)
         reasons: list[RerunReason] = []
         if isinstance(options.reuse, str):
-            from caravel.client.reuse import plan_reuse
+            from caravel.client.reuse import plan_reuse, refuse_partial_update
             from caravel.client.stored_tasks import StoredTasks
 
             info = await self._read_run_info(options.reuse, deadline)
+            if getattr(graph, "marker_paths", ()):
+                refuse_partial_update(info)
             source = StoredTasks(self.router, options.reuse, deadline)
             # Readers come first: an active run may replace an output until one has read it.
             await source.read_tasks(range(info.task_count)[::-1])

@@ -11,8 +11,9 @@ from caravel.client.rerun_reasons import Call, RerunAnalysis
 from caravel.client.stored_tasks import StoredTasks
 from caravel.graph.call_keys import iterate_task_calls, list_arguments
 from caravel.graph.compiler import CompiledGraph, pause_garbage_collection
-from caravel.protocol.client_messages import RerunReason
-from caravel.protocol.errors import IncompatibleVersionError
+from caravel.protocol.client_messages import RerunReason, RunInfo, RunStatus
+from caravel.protocol.dask_limits import UPDATE_TASK_NAME
+from caravel.protocol.errors import IncompatibleVersionError, InvalidArgumentError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id, is_content_blob
 from caravel.protocol.plan import (
     RANDOM_SEEDS_SIZE,
@@ -200,3 +201,14 @@ def _mark_checkpoints(plan: Plan, task_indices: list[int]) -> None:
         )
     plan.templates = list(indices_by_template)
     plan.template_indices = pack_indices(template_indices)
+
+
+def refuse_partial_update(info: RunInfo) -> None:
+    """The checkpoints of such an update are returned graphs, which only `retry` keeps."""
+    has_update = any(function.name == UPDATE_TASK_NAME for function in info.functions)
+    if has_update and info.status is not RunStatus.COMPLETED:
+        raise InvalidArgumentError(
+            f"reuse={info.id} has updated some Dask partitions in place, and has not completed; "
+            "a new run would read their new files and update them again. Continue it with retry(), "
+            "or restore the files and submit without reuse"
+        )

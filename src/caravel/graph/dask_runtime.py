@@ -20,7 +20,11 @@ from caravel.graph.dask_zarr import (
     is_unlocked_zarr_write,
     starts_inside_chunk,
 )
-from caravel.protocol.dask_limits import MAX_FORWARDED_WARNING_COUNT, MAX_WARNING_MESSAGE_LENGTH
+from caravel.protocol.dask_limits import (
+    MAX_FORWARDED_WARNING_COUNT,
+    MAX_WARNING_MESSAGE_LENGTH,
+    UPDATE_TASK_NAME,
+)
 from caravel.protocol.errors import GraphError, GraphTooLargeError
 from caravel.protocol.limits import MAX_INLINE_BLOB_SIZE, MAX_TASK_COUNT
 from caravel.protocol.task_warnings import TaskWarning, get_warning_class_name
@@ -75,7 +79,8 @@ def _bind_steps(*arguments: Any, options: "TaskOptions | None") -> Any:
 
     # Without the padding, a small partition would count toward the run's `MAX_PLAN_SIZE`.
     state = SharedValue((*arguments, options, bytes(MAX_INLINE_BLOB_SIZE)))
-    return Node(Task(resume_steps, options), (state,))
+    task = Task(resume_steps, options.apply_overrides({"name": UPDATE_TASK_NAME}))
+    return Node(task, (state,))
 
 
 def _evaluate_steps(
@@ -109,12 +114,12 @@ def _evaluate_steps(
             if next_index < write_index:
                 with create_monitor():
                     call_steps(next_index, write_index)
-                    for register in list(registers):
-                        if last_uses.get(register, -1) < write_index:
-                            del registers[register]
-                        else:  # An iterator would read during the write.
-                            registers[register] = materialize_iterators(registers[register])
                 if task_hooks.needs_checkpoint:
+                    registers = {
+                        register: materialize_iterators(value)
+                        for register, value in registers.items()
+                        if last_uses.get(register, -1) >= write_index
+                    }
                     ranges = [item for item in write_ranges if item[0] >= write_index]
                     state = steps[write_index - start_index :], write_index, registers, written
                     return _bind_steps(*state, ranges, options=options)

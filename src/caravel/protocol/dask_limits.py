@@ -11,3 +11,4 @@ MAX_SHUFFLE_BRANCH_COUNT = 16
 MAX_FORWARDED_WARNING_COUNT = 100  # Distinct warnings of one run.
 MAX_WARNING_MESSAGE_LENGTH = 2000
 RELEASE_TIMEOUT_S = 2.0  # `Client.close` waits this long for the deletion of persisted runs.
+UPDATE_TASK_NAME = "dask-write-update"  # A write whose task had read what the graph writes.
