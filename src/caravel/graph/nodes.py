@@ -100,14 +100,16 @@ class Node(Dependency, Generic[R_co]):
         node = _get_item.bind(self, key)
         if not is_storable_key(key) and type(key) is not Node:
             copied_keys[node] = encode_item_key(key)
-        if type(key) is not str and not isinstance(key, numbers.Integral):
+        parts = key if isinstance(key, tuple) else (key,)
+        if not all(isinstance(item, _SCALAR_KEY_TYPES) and item.__hash__ for item in parts):
             return node
         # With one node for each item, a run knows whether several tasks hold that item.
-        earlier_node = _item_nodes.get((id(self), type(key), key))
+        identity = id(self), type(key), *map(type, parts), *parts, copied_keys.get(node)
+        earlier_node = _item_nodes.get(identity)
         if earlier_node is not None and _are_equivalent(earlier_node.binding, node.binding):
             item_repeat_counts[earlier_node] = item_repeat_counts.get(earlier_node, 0) + 1
             return earlier_node
-        _item_nodes[id(self), type(key), key] = node
+        _item_nodes[identity] = node
         return node
 
     __iter__ = None  # Iteration through `__getitem__` would never end.
@@ -142,7 +144,8 @@ _IMMUTABLE_TYPES = DEFERRED_TYPES | {pathlib.PosixPath, datetime.date}
 _NODE_TYPES = frozenset({Node})
 _MAX_SCANNED_TUPLE_LENGTH = 128
 
-_item_nodes = weakref.WeakValueDictionary[tuple[int, type, object], Node[Any]]()
+_SCALAR_KEY_TYPES = str, bytes, numbers.Real, enum.Enum, datetime.date, types.NoneType
+_item_nodes = weakref.WeakValueDictionary[tuple[object, ...], Node[Any]]()
 # How often `node[key]` has returned an existing node. Earlier releases created another for some.
 item_repeat_counts = weakref.WeakKeyDictionary[Node[Any], int]()
 copied_keys = weakref.WeakKeyDictionary[Node[Any], ItemKey]()  # A node has only a pickle of it.
