@@ -121,3 +121,33 @@ def test_decline_timeout_restarts_after_a_worker_has_taken_the_task(clock, is_de
     offers.add_tasks([(run.header.run_id, 0)])
     offers.send_due_offers()
     assert len(commands) == is_declined_again
+
+
+def test_decline_timeout_restarts_after_an_unclaimed_offer(clock):
+    run = RunDriver([[]])
+    run.fail_attempt("faulty", 0, "declined")
+    offers, recipient_ids, commands = start_leader(run, ["faulty"])
+    offers._registry.add_session(Mock(), Register("busy", "busy", 1, "3.11"))
+    clock.return_value = 1
+    offers.send_due_offers()
+    assert recipient_ids == ["busy"]
+    clock.return_value = 1 + DECLINED_RUN_TIMEOUT_S
+    offers._registry.remove_session("busy")
+    offers.record_disconnect()
+    offers.send_due_offers()
+    assert not commands
+    clock.return_value += DECLINED_RUN_TIMEOUT_S
+    offers.send_due_offers()
+    assert commands
+
+
+@pytest.mark.parametrize("have_workers_restarted", [False, True])
+def test_retry_waits_for_an_idle_worker_that_a_new_leader_has_released(have_workers_restarted):
+    run = RunDriver([[]], retry_delay_s=0)
+    run.table.worker_ids.update(["idle"] if have_workers_restarted else ["idle", "faulty"])
+    offers, recipient_ids, _ = start_leader(run, ["faulty"])
+    run.table.release_worker("idle")
+    run.fail_attempt("faulty", 0, "exception")
+    offers.add_tasks([(run.header.run_id, 0)])
+    offers.send_due_offers()
+    assert recipient_ids == ["faulty"] * have_workers_restarted

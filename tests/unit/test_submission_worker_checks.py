@@ -1,11 +1,13 @@
-"""When a leader refuses a run for the Python version of its client."""
+"""When a leader refuses a run for the Python version or the packages of its client."""
 
 import asyncio
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from caravel.protocol.errors import IncompatibleVersionError
+from caravel.protocol.package_versions import format_package_versions
 from caravel.protocol.worker_messages import Register
 from caravel.store.leader import submissions
 from caravel.store.leader.sessions import WorkerRegistry
@@ -13,27 +15,33 @@ from tests.blob_shard import run_in_event_loop
 from tests.run_driver import build_plan
 
 OTHER_VERSION = "3.99"
+PACKAGE_VERSIONS = format_package_versions({"crop_index": "2.0"})
 
 
 def start_check(registry, has_had_workers):
     state = Mock(pool_capacities={"default": [(1, 1)]} if has_had_workers else {})
     service = submissions.RunSubmissions(0, state, None, None, registry, None, None, None)
-    return asyncio.create_task(service._check_workers(build_plan([[]]), "default", OTHER_VERSION))
+    plan = replace(build_plan([[]]), python_version=OTHER_VERSION)
+    request = Mock(python_version=OTHER_VERSION, package_versions=PACKAGE_VERSIONS)
+    return asyncio.create_task(service._check_workers(plan, "default", request))
 
 
-def add_worker(registry, python_version):
-    registry.add_session(Mock(), Register(python_version, "worker", 1, python_version))
+def add_worker(registry, python_version, package_version="2.0"):
+    registration = Register(python_version + package_version, "worker", 1, python_version)
+    registration.package_versions = format_package_versions({"crop_index": package_version})
+    registry.add_session(Mock(), registration)
 
 
+@pytest.mark.parametrize("versions", [("3.11", "2.0"), (OTHER_VERSION, "1.0")])
 @run_in_event_loop
-async def test_new_leader_waits_for_a_worker_of_the_clients_version(monkeypatch):
+async def test_new_leader_waits_for_a_worker_of_the_clients_versions(monkeypatch, versions):
     monkeypatch.setattr(submissions, "IDLE_WORKER_RETURN_TIMEOUT_S", 3600.0)
-    add_worker(registry := WorkerRegistry(), "3.11")
+    add_worker(registry := WorkerRegistry(), *versions)
     check = start_check(registry, has_had_workers=True)
     await asyncio.sleep(0)
     assert not check.done()
     add_worker(registry, OTHER_VERSION)
-    await check
+    assert await check == PACKAGE_VERSIONS
 
 
 @run_in_event_loop

@@ -87,6 +87,7 @@ class DirectedOffers:
         # The workers of an earlier leader count as disconnected until they have found this one.
         self._last_disconnect_time = time.monotonic() if table.worker_ids else -math.inf
         self._has_seen_disconnect = False
+        self._previous_worker_ids = frozenset(table.worker_ids)
         self.add_tasks(
             (run_id, task_index)
             for run_id, run in table.runs.items()
@@ -174,6 +175,8 @@ class DirectedOffers:
         intervals_s = self._runs[run.run_id].repeat_intervals_s
         previous_interval_s = intervals_s.pop(task_index, 0.0)
         if (session := self._choose_session(run, task_index)) is None:
+            if previous_interval_s:  # It was on offer, and that worker is gone.
+                self._update_decline(run, task_index)
             if self._is_permanently_declined(run, task_index):
                 self._add_command(AbandonDeclinedTask(run.run_id, task_index, handle.epoch))
             return REPEAT_INTERVAL_S
@@ -235,16 +238,20 @@ class DirectedOffers:
         """While the others restart or reconnect, one faulty worker would spend every retry."""
         if time.monotonic() - self._last_disconnect_time >= DECLINED_RUN_TIMEOUT_S:
             return False
-        if (
-            not self._has_seen_disconnect
-            and self._registry.sessions.keys() >= self._table.worker_ids
-        ):
+        if not self._has_seen_disconnect and self._have_workers_returned():
             return False
         elapsed_s = abs(time.time() - run.record.assignments[task_index].delayed_at)
         return elapsed_s < DECLINED_RUN_TIMEOUT_S
 
+    def _have_workers_returned(self) -> bool:
+        """An idle worker is released before it finds a new leader. A full restart has new IDs."""
+        worker_ids, previous_ids = self._registry.sessions.keys(), self._previous_worker_ids
+        return worker_ids >= self._table.worker_ids and (
+            worker_ids >= previous_ids or worker_ids.isdisjoint(previous_ids)
+        )
+
     def _update_decline(self, run: ActiveRun, task_index: int) -> None:
-        """A task that returns without a new decline has had a worker, so its timeout restarts."""
+        """Restart the timeout of a task that has lost a worker without a new decline."""
         declines = self._runs[run.run_id].declines
         if (decline := declines.pop(task_index, None)) is not None:
             start_time, previous_count = decline

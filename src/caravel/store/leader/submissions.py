@@ -1,6 +1,7 @@
 """Checks, admits and logs new runs."""
 
 import asyncio
+import functools
 import hashlib
 import time
 import zlib
@@ -118,8 +119,7 @@ class RunSubmissions:
             ):
                 await asyncio.sleep(WORKER_POLL_INTERVAL_S)
             plan.python_version = get_minor_version(request.python_version)
-            await self._check_workers(plan, header.pool, request.python_version)
-            versions = self._select_versions(request.package_versions, plan, header.pool)
+            versions = await self._check_workers(plan, header.pool, request)
             if request.imports is not None:
                 reused_versions = request.imports.package_versions
                 versions = pin_reused_versions(versions, request.package_versions, reused_versions)
@@ -195,7 +195,10 @@ class RunSubmissions:
             rerun_reasons=[],
         )
         versions = remove_digests(record.plan.templates[0].package_versions)
-        versions = self._select_versions(versions, record.plan, header.pool)
+        select_versions = functools.partial(
+            self._select_versions, versions, record.plan, header.pool
+        )
+        versions = await self._wait_for_workers(select_versions)
         # A retry has its own executors: their state may be what failed the run.
         client_key = _compute_client_key(principal, header.user, new_run_id.encode())
         templates = _replace_template_fields(
@@ -292,12 +295,21 @@ class RunSubmissions:
         """Return False while the workers of the previous leader are still connecting."""
         return len(self._registry.sessions) >= self._registry.previous_worker_count
 
-    async def _check_workers(self, plan: Plan, pool: str, client_version: str) -> None:
+    async def _check_workers(self, plan: Plan, pool: str, request: SubmitRun) -> str:
+        """Return the run's package versions, or raise if no worker can execute it."""
+
+        def select_versions() -> str:
+            self._check_python_version(request.python_version)
+            check_needs(plan, pool, self._registry)
+            return self._select_versions(request.package_versions, plan, pool)
+
+        return await self._wait_for_workers(select_versions)
+
+    async def _wait_for_workers(self, select_versions: Callable[[], str]) -> str:
         """Refuse a run only once an earlier leader's idle workers have had time to connect."""
         while True:
             try:
-                self._check_python_version(client_version)
-                return check_needs(plan, pool, self._registry)
+                return select_versions()
             except (IncompatibleVersionError, InvalidArgumentError):
                 if time.monotonic() >= self._worker_return_deadline:
                     raise
