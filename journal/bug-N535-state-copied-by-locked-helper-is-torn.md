@@ -11,7 +11,7 @@ place of the copy.
 
 **Tests.** `tests/regressions/state/state_copied_by_locked_helper_is_torn.py`.
 
-**Cost.** One search per class. An object whose helper has a `with` statement that may take a lock (see N604) no longer shares that
+**Cost.** One search per class. An object whose helper has any `with` statement (see N604) no longer shares that
 container with another argument, as in 0.4.0.
 
 **Limits.** A lock that a method of another object takes is not found, unless the instance holds that lock.

@@ -8,6 +8,7 @@ import contextvars
 import gc
 import itertools
 import operator
+import os
 import sys
 import types
 import weakref
@@ -86,7 +87,17 @@ def _reduce_whole_view(view: Any) -> Any:
     is_plain = type(mapping) in (dict, collections.OrderedDict, collections.Counter)
     if type(mapping) is collections.defaultdict:  # A function's closure may hold anything.
         is_plain = isinstance(mapping.default_factory, type | None)
-    return reduce_dict_view(view) if is_plain and not _detaches_views.get() else NotImplemented
+    is_attached = (is_plain and not _detaches_views.get()) or _exposes_environ(mapping)
+    return reduce_dict_view(view) if is_attached else NotImplemented
+
+
+def _exposes_environ(mapping: Any) -> bool:
+    """`os.environ` is pickled as a reference, but a copy of its items would have every variable."""
+    if type(mapping) is types.MappingProxyType:
+        return _exposes_environ(gc.get_referents(mapping)[0])
+    if type(mapping) is collections.ChainMap:
+        return any(map(_exposes_environ, mapping.maps))
+    return mapping is os.environ
 
 
 def retry_with_detached_views(serialize: Callable[[], T]) -> T:

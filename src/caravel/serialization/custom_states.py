@@ -4,16 +4,17 @@ Stored pickles call `set_shared_state` and `set_linked_state` by name.
 """
 
 import copyreg
+import dis
 import functools
 import gc
 import itertools
 import sys
+import types
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.classes import get_package_name, is_copied_class
 from caravel.serialization.instances import set_raw_attributes
-from caravel.serialization.lock_search import is_user_method, may_take_lock
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.optional_attributes import is_picklable
 
@@ -30,7 +31,7 @@ def reduce_custom_state(value: Any) -> Any:
     """Return `NotImplemented` unless the pickle of a user's class copies or omits attributes."""
     cls: Any = type(value)
     set_state = getattr(cls, "__setstate__", None)
-    if not (is_user_method(cls.__getstate__) or is_user_method(set_state)):
+    if not (_is_user_method(cls.__getstate__) or _is_user_method(set_state)):
         return _reduce_value_subclass(value) if omits_attributes(cls) else NotImplemented
     has_own_reduction = any(
         getattr(cls, name) is not getattr(object, name) for name in ("__reduce__", "__reduce_ex__")
@@ -91,7 +92,43 @@ def _reduce_value_subclass(value: Any) -> Any:
 
 def _uses_lock(cls: type, attributes: dict[str, Any]) -> bool:
     has_lock = any(type(item).__name__ in _LOCK_TYPE_NAMES for item in attributes.values())
-    return has_lock or may_take_lock(cls)
+    return has_lock or _enters_context(cls)
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _enters_context(cls: type) -> bool:
+    """Search `__getstate__`, and the methods, properties and user's functions that it names."""
+    functions = _list_methods(cls, "__getstate__")
+    for function in functions:
+        code = function.__code__
+        has_with = any(item.opname == "WITH_EXCEPT_START" for item in dis.get_instructions(code))
+        if has_with or "acquire" in code.co_names:
+            return True
+        callees = [vars(function).get("__wrapped__")]
+        if _is_user_method(function):
+            for name in code.co_names:
+                callees += *_list_methods(cls, name), function.__globals__.get(name)
+        for callee in callees:
+            is_own = type(callee) is types.FunctionType and _is_user_method(callee)
+            if is_own and callee not in functions:
+                functions.append(callee)
+    return False
+
+
+def _list_methods(cls: type, name: str) -> list[Any]:
+    """Return the function of each definition of `name` in the bases, which `super` can reach."""
+    functions = []
+    for base in cls.__mro__:
+        if type(item := vars(base).get(name)) in (staticmethod, classmethod, property):
+            item = getattr(item, "__func__", None) or getattr(item, "fget", None)
+        if type(item) is types.FunctionType:
+            functions.append(item)
+    return functions
+
+
+def _is_user_method(method: object) -> bool:
+    module_name = getattr(method, "__module__", None)
+    return module_name is not None and get_module_kind(module_name) in USER_KINDS
 
 
 def _is_copy(first: Any, second: Any, max_depth: int) -> bool:

@@ -1,3 +1,4 @@
+# known-issue: N603
 # marks: slow
 """A cached loader runs for each task if its result holds settings with a cached `Path` property.
 

@@ -130,28 +130,10 @@ PROGRAMS = {
         compare_tasks("a cleared nested call", run_steps, ["a52", "a5c2", "a52", "a52"], 2)
     """,
     "cached_properties": """
-        import collections, tempfile
-        Layout = collections.namedtuple("Layout", "directory names")
         class Settings:
-            @functools.cached_property
-            def directory(self): return pathlib.Path(tempfile.mkdtemp(dir="."))
-            @functools.cached_property
-            def token(self): return uuid.uuid4().hex
-            @functools.cached_property
-            def layout(self): return Layout(self.directory, ("red",))
             @functools.cached_property
             def rows(self): return ([],)
         SETTINGS = Settings()
-        @cache
-        def load_model():
-            (SETTINGS.layout.directory / "weights.bin").write_text(SETTINGS.token)
-            return SETTINGS, uuid.uuid4()
-        def read_weights(_):
-            was_filled = "directory" in vars(SETTINGS)
-            settings, call_id = load_model()
-            text = (settings.directory / "weights.bin").read_text()
-            return (was_filled, settings is SETTINGS, text == settings.token), call_id
-        compare_tasks("immutable values", read_weights, range(4))
         @cache
         def load_rows():
             SETTINGS.rows[0].append("header")

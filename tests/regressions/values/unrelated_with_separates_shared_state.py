@@ -1,22 +1,13 @@
-# case: open
-# case: timer known-issue: N604
+# known-issue: N604
 # marks: slow
 """A `with open` in a helper of `__getstate__` separates a dict that two arguments share.
 
-The case `timer` enters a context manager of the user's own instead. The control's helper writes
-the same file without a `with` statement.
+The control's helper writes the same file without a `with` statement.
 """
 
-import contextlib
 import pathlib
-import sys
 
 from _support import IS_CONTROL, call_directly, exit_with_comparison, run_task, start_cluster
-
-
-@contextlib.contextmanager
-def measure_time():
-    yield
 
 
 class Catalog:
@@ -27,12 +18,6 @@ class Catalog:
 
         def write_log(self):
             pathlib.Path("catalog.log").write_text("saved")
-
-    elif "timer" in sys.argv:
-
-        def write_log(self):
-            with measure_time():
-                pathlib.Path("catalog.log").write_text("saved")
 
     else:
 

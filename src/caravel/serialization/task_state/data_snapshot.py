@@ -8,9 +8,9 @@ import types
 from collections.abc import Collection, Iterable
 from typing import Any
 
-from caravel.serialization.classes import has_base_class, is_frozen_dataclass
+from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.classes import has_base_class
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
-from caravel.serialization.mutability import is_mutable
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE
 from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.class_state import is_user_function
@@ -34,9 +34,6 @@ _IGNORED_TYPES = enum.Enum, types.ModuleType, types.BuiltinFunctionType, propert
 _SPARSE_CLASSES = frozenset({("scipy", "_cs_matrix")})
 _SPARSE_CACHE_NAMES = "_has_canonical_format", "_has_sorted_indices"
 
-FilledProperty = tuple[object, str, object]
-"""An instance, and the name and value of one of its cached properties."""
-
 
 class DataSnapshot(StateSnapshot):
     """Covers containers, numeric arrays, and the user's functions and instances.
@@ -54,15 +51,14 @@ class DataSnapshot(StateSnapshot):
         self._empty_properties: list[tuple[object, str]] = []  # A read fills a cached property.
         super().__init__(roots, lookups, (), skipped_ids)
 
-    def list_filled_properties(self, result: object) -> list[FilledProperty]:
-        """Return the cached properties with a new value, of the objects that `result` holds."""
-        properties = [
-            (owner, name, attributes[name])
+    def has_filled_properties(self, result: object) -> bool:
+        """Return whether `result` holds an object whose cached property has a new mutable value."""
+        owner_ids = {
+            id(owner)
             for owner, name in self._empty_properties
-            if name in (attributes := get_instance_dict(owner) or {})
-        ]
-        result_ids = DataSnapshot([result]).mutable_ids if properties else set()
-        return [item for item in properties if id(item[0]) in result_ids]
+            if type((get_instance_dict(owner) or {}).get(name)) not in SCALAR_TYPES
+        }
+        return bool(owner_ids) and not owner_ids.isdisjoint(DataSnapshot([result]).mutable_ids)
 
     def _add_object(self, value: Any) -> list[Any]:
         cls: Any = type(value)
@@ -97,22 +93,6 @@ class DataSnapshot(StateSnapshot):
         self._table_items.append(attributes := list_attributes())  # Keeps each `id` in use.
         self.add_fingerprint(lambda: list(map(id, list_attributes())))
         return attributes
-
-
-def is_deeply_immutable(values: list[object], state_ids: Collection[int]) -> bool:
-    """A callable and an object in `state_ids` count as mutable, since they belong to one load."""
-    pending, visited_ids = list(values), set[int]()
-    while pending:
-        cls: Any = type(value := pending.pop())
-        if id(value) in visited_ids or issubclass(cls, enum.Enum):
-            continue
-        visited_ids.add(id(value))
-        if id(value) in state_ids or callable(value) or cls is slice or is_mutable(value):
-            return False
-        if issubclass(cls, tuple | frozenset) or is_frozen_dataclass(cls) or _is_user_class(cls):
-            pending += [*_list_items(value), *(get_instance_dict(value) or {}).values()]
-            pending += [read_slot(item, value) for item in list_slots(cls)]
-    return True
 
 
 def _list_items(value: Any) -> list[object]:

@@ -25,12 +25,7 @@ from caravel.serialization.task_state.cache_settings import (
     Transition,
     build_call_key,
 )
-from caravel.serialization.task_state.data_snapshot import (
-    DataSnapshot,
-    FilledProperty,
-    is_deeply_immutable,
-)
-from caravel.serialization.task_state.snapshot import get_instance_dict
+from caravel.serialization.task_state.data_snapshot import DataSnapshot
 from caravel.serialization.task_state.state_reducers import CacheEntry, list_cache_entries
 
 _MAX_RESCANNED_ENTRY_COUNT = 1024  # Listing the entries takes time in proportion to their number.
@@ -62,8 +57,6 @@ class SharedCache:
         self._withheld_entries: dict[Hashable, CacheEntry] = {}
         self._called_keys: set[Hashable] = set()  # The withheld ones that the task has called.
         self._released_keys: set[Hashable] = set()  # Those that `release_entry` is calling.
-        # By call, the cached properties that it filled in the globals that its result holds.
-        self._filled_properties: dict[Hashable, list[FilledProperty]] = {}
         self._reset_search()
 
     def _reset_search(self) -> None:
@@ -87,13 +80,10 @@ class SharedCache:
         if self._has_effects and self._is_repeatable:
             self._clear_cache()
 
-    def _has_repeated_changes(self) -> bool:
-        return self._transitions.has_changes or bool(self._filled_properties)
-
     def withhold_results(self) -> None:
         """If calls change the context, make a task's first one reach `call_and_compare`."""
         self._called_keys = set()
-        if not self._has_repeated_changes():
+        if not self._transitions.has_changes:
             self._transitions.retain_calls([])  # Their arguments may be large.
             return
         entries = list_cache_entries(self.cached_function)
@@ -119,9 +109,9 @@ class SharedCache:
             for args, kwargs, _ in entries:
                 withheld_entries.pop(build_call_key(args, kwargs), None)
             self._refill_cache([*withheld_entries.values(), *entries], {})
-        if self._has_repeated_changes():
+        if self._transitions.has_changes:
             self._call_count, self._miss_count = None, -1
-        return self._has_repeated_changes()
+        return self._transitions.has_changes
 
     def release_entry(self, call_key: Hashable) -> None:
         """Return a withheld entry to the cache, since its caller's hit has repeated its changes."""
@@ -146,7 +136,7 @@ class SharedCache:
             self._monitored_count < _MONITORED_MISS_COUNT
             or self._has_figures
             or self._withheld_entries
-            or (self._has_repeated_changes() and self._transitions.has_capacity())
+            or (self._transitions.has_changes and self._transitions.has_capacity())
         )
         self._set_target(self._monitor if is_monitored else self._function)
 
@@ -169,9 +159,10 @@ class SharedCache:
             self._transitions.record_call(call_key, transition)
             if outer_calls is not None:
                 nested_calls.append(CachedCall(self._reference, call_key, transition.has_changes()))
-            self._filled_properties.pop(call_key, None)
-            if snapshot is not None:
-                self._record_effects(call_key, snapshot, result)
+            if snapshot is not None:  # The call may have changed such a value after its creation.
+                self._has_effects |= not snapshot.is_current() or snapshot.has_filled_properties(
+                    result
+                )
             self._is_repeatable &= _collect_handlers() <= handlers
             if not (self._has_effects and self._is_repeatable):
                 new_figures = _collect_figures() - figures
@@ -195,22 +186,9 @@ class SharedCache:
                     cache.release_entry(nested_key)
             own_call = CachedCall(self._reference, call_key, transition.has_changes())
             _record_nested_calls([*transition.nested_calls, own_call])
-        for owner, name, value in self._filled_properties.get(call_key, ()):
-            if (attributes := get_instance_dict(owner)) is not None:
-                attributes.setdefault(name, value)
         return True
 
-    def _record_effects(self, call_key: Hashable, snapshot: DataSnapshot, result: object) -> None:
-        """The call may have changed a property's mutable value after its creation."""
-        properties = snapshot.list_filled_properties(result)
-        values = [value for _, _, value in properties]
-        if not (snapshot.is_current() and is_deeply_immutable(values, snapshot.mutable_ids)):
-            self._has_effects = True
-        elif properties:
-            self._filled_properties[call_key] = properties
-
     def _clear_cache(self) -> None:
-        self._filled_properties.clear()
         self.cached_function.cache_clear()
         self._reset_search()
 
@@ -223,11 +201,6 @@ class SharedCache:
             return False  # Only the discarded objects have the calls' changes.
         try:
             self._replace_aliases(successors)
-            for properties in self._filled_properties.values():
-                properties[:] = [
-                    (successors.get_successor(owner), name, value)
-                    for owner, name, value in properties
-                ]
         except (MissingSuccessorError, RecursionError):
             self._clear_cache()
             return True
