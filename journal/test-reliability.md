@@ -91,3 +91,15 @@ These were found by reading, and had not failed.
 All 69 scripts that are strict expected failures also reached their verdicts with four at a time on two busy cores.
 The other scripts with a limit on their duration used at most two thirds of it at a load average of 80 on 32 cores.
 The earlier failure of `corrupt_log_deletes_only_history.py` remains unexplained: no node runs during its cleanup.
+
+### Ports of closed clusters, and single probes
+
+`test_user_file_reaches_the_moved_original_and_never_a_copy` once got no status from a reopened replica. Its output does not show which
+of two causes it was, so both are removed.
+
+- Any new cluster can take a closed cluster's port. The three tests that rely on such a port use `use_private_store_ports`, whose ports
+  are outside the range of other clusters. Clients and the dashboard read the cluster file again, so their tests need no such ports.
+- A probe has a timeout of 1 or 2 s. Tests that need its answer repeat it with `tests/probes.py` until there is one, and then assert
+  the same. That includes `test_client_faults.py`, `test_recovery.py`, `test_replacements.py` and `test_replica_health.py`.
+
+That test's module also gave every start 5 s. Only the starts that must be refused now have that limit.

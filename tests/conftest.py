@@ -1,3 +1,4 @@
+import itertools
 import os
 import subprocess
 
@@ -5,7 +6,9 @@ import hypothesis
 import pytest
 
 import caravel
+from caravel.cluster import local_directory
 from caravel.serialization.context import capture
+from tests.port_locks import try_lock_port
 
 # Neither chance nor the machine's load decides a test. `--hypothesis-profile random` explores.
 hypothesis.settings.register_profile(
@@ -27,6 +30,13 @@ def cluster():
 def client(cluster):
     with cluster.connect() as connected_client:
         yield connected_client
+
+
+@pytest.fixture
+def use_private_store_ports(monkeypatch):
+    """Give this test's `LocalCluster`s ports that no other cluster takes while they are closed."""
+    ports = filter(try_lock_port, range(19_000, local_directory._STORE_PORTS.start))
+    monkeypatch.setattr(local_directory, "_STORE_PORTS", list(itertools.islice(ports, 20)))
 
 
 @pytest.fixture

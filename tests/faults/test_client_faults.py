@@ -9,6 +9,7 @@ from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.identifiers import get_shard_index
 from caravel.store.blobs.client import BlobClient
 from tests.integration.client_tasks import add, wait_for_file
+from tests.probes import wait_for_leader
 from tests.support import wait_until
 
 
@@ -117,7 +118,7 @@ def test_unanswered_submission_reports_its_run_id_and_is_saved_once():
 def test_wait_across_a_leader_change_reports_the_status_at_its_timeout():
     with caravel.LocalCluster(workers=0, slots=1) as cluster, cluster.connect() as client:
         run = client.submit(add.bind(1, 2))
-        (leader,) = [node for node in cluster.list_nodes() if node.is_leader]
+        leader = wait_for_leader(cluster)
         timer = threading.Timer(1.5, os.kill, (leader.pid, signal.SIGKILL))
         timer.start()
         with pytest.raises(caravel.RunTimeoutError, match=r"is pending \(no workers"):

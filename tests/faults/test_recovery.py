@@ -12,10 +12,10 @@ import numpy as np
 import pytest
 
 import caravel
-from caravel.cluster.inspection import probe_metrics
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.limits import MIB
 from tests.faults.harness.graphs import Graph, Task
+from tests.probes import wait_for_metrics
 from tests.support import wait_until
 
 
@@ -197,7 +197,8 @@ def test_restores_of_a_chain_release_their_inputs(cluster, client, tmp_path):
     wait_until(lambda: run.list_tasks()[59].restore_count)
     address = get_worker(cluster).address
     credentials = load_cluster_config(cluster.cluster_file).credentials
-    assert probe_metrics([address], credentials)[address].values["worker_memory_bytes"] < 20 * MIB
+    metrics = wait_for_metrics([address], credentials)[address]
+    assert metrics.values["worker_memory_bytes"] < 20 * MIB
     (tmp_path / "continue").touch()
     assert run.result(timeout=60) == 60
 

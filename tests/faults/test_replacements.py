@@ -38,7 +38,7 @@ def test_retired_machine_is_refused_while_another_disk_is_replaced(start_scenari
         with machine.keep_running():
             wait_until(lambda: "is not a member" in get_problem(machine.config, replaced))
             assert probe_cluster(machine.config)[0].shards == cluster.load_config().shards
-            assert scenario.get_replica_status(replaced).is_log_verified
+            assert wait_until(lambda: scenario.get_replica_status(replaced)).is_log_verified
             cluster.start_nodes([erased])
             cluster.wait_until_recovered()
     scenario.assert_promises()
@@ -124,7 +124,12 @@ def test_replica_is_not_healthy_because_another_one_answers_at_its_address(start
     cluster.stop_nodes([first])
     alias = addresses[1].replace("127.0.0.1", "localhost")
     cluster.run_command("shard", "replace", alias, *options)
-    report = probe_replicas(cluster.load_config())[0]
+
+    def probe_first_address():
+        report = probe_replicas(cluster.load_config())[0]
+        return not isinstance(report.error, TimeoutError) and report
+
+    report = wait_until(probe_first_address)
     assert report.describe_state() == "down"
     assert second in report.describe_problem()
     cluster.run_command("shard", "replace", addresses[0], *options)

@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 
 import caravel
-from caravel.cluster.inspection import probe_metrics, probe_replicas
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.identifiers import is_blob_intact
 from tests.faults.harness import patches
@@ -23,6 +22,7 @@ from tests.faults.test_blob_cluster import (
     list_replicas,
 )
 from tests.live_files import glob_paths, read_files
+from tests.probes import wait_for_metrics, wait_for_reports
 from tests.support import wait_until
 
 FILE_COUNT = 6
@@ -44,7 +44,7 @@ def save_outputs(client):
 
 
 def get_reports(cluster):
-    reports = probe_replicas(load_cluster_config(cluster.cluster_file))
+    reports = wait_for_reports(load_cluster_config(cluster.cluster_file))
     return {report.name: report for report in reports}
 
 
@@ -176,7 +176,7 @@ def test_failing_repair_appears_in_every_report(cluster, client):
         rows = json.loads(process.stdout)
         assert [row["name"] for row in rows if row["state"] == "unverified"] == [replica.name]
     credentials = load_cluster_config(cluster.cluster_file).credentials
-    metrics = probe_metrics([replica.address], credentials)[replica.address]
+    metrics = wait_for_metrics([replica.address], credentials)[replica.address]
     assert "Is a directory" in metrics.unhealthy_reason
     assert metrics.values["store_blob_failures_total"] > 0
     assert "cannot repair" in (cluster.directory / "logs" / f"{replica.name}.log").read_text()

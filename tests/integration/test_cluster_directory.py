@@ -14,12 +14,8 @@ from caravel.cluster.provisioning import create_cluster, remove_cluster_director
 from caravel.cluster.users import issue_user_file
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.raft.directory import MARKER_DIRECTORY
+from tests.probes import wait_for_reports
 from tests.support import submit_sum
-
-
-@pytest.fixture(autouse=True)
-def shorten_start_timeout(monkeypatch):
-    monkeypatch.setattr(local, "_START_TIMEOUT_S", 5)
 
 
 def test_original_reopens_after_a_copy_has_run(tmp_path):
@@ -39,6 +35,7 @@ def test_original_reopens_after_a_copy_has_run(tmp_path):
         remove_cluster_directory(tmp_path / "original")
 
 
+@pytest.mark.usefixtures("use_private_store_ports")
 def test_user_file_reaches_the_moved_original_and_never_a_copy(tmp_path):
     with caravel.LocalCluster(workers=0, directory=tmp_path / "original") as cluster:
         issue_user_file(load_cluster_config(cluster.cluster_file), "ada", "user", tmp_path / "ada")
@@ -51,7 +48,7 @@ def test_user_file_reaches_the_moved_original_and_never_a_copy(tmp_path):
         assert not any(report.status for report in reports)
     moved_directory = (tmp_path / "original").rename(tmp_path / "moved")
     with caravel.LocalCluster(workers=0, directory=moved_directory):
-        assert all(report.status for report in probe_replicas(config))
+        assert len(wait_for_reports(config)) == 3
 
 
 def test_closed_cluster_leaves_no_marker(tmp_path):
@@ -62,7 +59,8 @@ def test_closed_cluster_leaves_no_marker(tmp_path):
 
 
 @pytest.mark.parametrize("expected", ["role='user'", "no replica data", "running replica"])
-def test_refused_start_keeps_the_cluster_file(cluster, tmp_path, expected):
+def test_refused_start_keeps_the_cluster_file(cluster, tmp_path, monkeypatch, expected):
+    monkeypatch.setattr(local, "_START_TIMEOUT_S", 5)
     cluster_file = tmp_path / "cluster.toml"
     if expected == "role='user'":
         issue_user_file(load_cluster_config(cluster.cluster_file), "ada", "user", cluster_file)

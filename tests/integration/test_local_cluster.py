@@ -148,6 +148,7 @@ def test_clusters_start_concurrently_inside_event_loops_and_outlive_their_thread
                 assert submit_sum(client).result(timeout=60) == 190
 
 
+@pytest.mark.usefixtures("use_private_store_ports")
 def test_directory_is_locked_and_reopens_with_its_old_ports_taken(tmp_path):
     with caravel.LocalCluster(workers=1, slots=2, shards=2, directory=tmp_path) as cluster:
         with pytest.raises(ConfigurationError, match="in use by a running cluster"):

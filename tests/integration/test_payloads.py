@@ -13,11 +13,11 @@ import pytest
 
 import caravel
 from benchmarks.payloads import prepare_cluster_directory
-from caravel.cluster.inspection import probe_metrics
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.errors import RunFailedError
 from caravel.protocol.identifiers import get_worker_address
 from caravel.protocol.limits import GIB, KIB, MIB
+from tests.probes import wait_for_metrics
 from tests.support import find_paths, wait_until
 
 TIMEOUT_S = 200
@@ -66,14 +66,9 @@ def read_metric(cluster, name, addresses=None):
     """Return the metric `worker_{name}` by worker address."""
     addresses = addresses or [node.address for node in list_workers(cluster)]
     credentials = load_cluster_config(cluster.cluster_file).credentials
-
-    def probe_workers():
-        reports = probe_metrics(addresses, credentials)
-        return len(reports) == len(addresses) and reports
-
     return {
         address: report.values[f"worker_{name}"]
-        for address, report in wait_until(probe_workers).items()
+        for address, report in wait_for_metrics(addresses, credentials).items()
     }
 
 

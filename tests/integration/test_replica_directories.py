@@ -10,13 +10,13 @@ import pytest
 from msgspec.structs import replace
 
 import caravel
-from caravel.cluster.inspection import probe_replicas
 from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
 from caravel.raft.directory import MARKER_DIRECTORY, RaftDirectory
 from caravel.raft.messages import Entry, HardState, Trust, WriteBatch
 from caravel.raft.storage import RaftStorage
 from caravel.store.identity import build_shard_identity
 from tests.fixtures import retired_directories as fixture
+from tests.probes import wait_for_reports
 from tests.simulation.environment import FakeMarker
 from tests.support import wait_until
 
@@ -24,7 +24,7 @@ SERVICE_ACCOUNT_ID = 54321
 
 
 def list_stall_reasons(config):
-    reports = probe_replicas(config, checks_health=False)
+    reports = wait_for_reports(config, checks_health=False)
     return [report.status.stall_reason or "" for report in reports]
 
 
@@ -99,7 +99,9 @@ def test_commands_under_sudo_leave_files_to_the_service_account(shell):
     assert {path.stat().st_uid for path in paths} == {SERVICE_ACCOUNT_ID}
 
 
+@pytest.mark.usefixtures("use_private_store_ports")
 def test_copy_of_a_replica_starts_only_once_the_original_is_deleted(shell):
+    caravel.LocalCluster(workers=0, replicas=1, directory=shell.directory).close()
     shell.run("up --workers 0 --replicas 1 --detach")
     shell.run("down")
     shutil.copytree(shell.directory, shell.working_directory / "copy")

@@ -11,6 +11,7 @@ from satellite_maps import build_maps
 from synthetic_scene import generate_scene
 
 import caravel
+from tests.probes import wait_for_leader
 from tests.support import wait_until
 
 PROJECT_DIRECTORY = Path(__file__).parents[2]
@@ -45,7 +46,7 @@ def test_result_survives_worker_loss_leader_loss_and_restart(scene_path, tmp_pat
     ):
         nodes = cluster.list_nodes()
         worker = next(node for node in nodes if node.role == "worker")
-        leader = next(node for node in nodes if node.is_leader)
+        leader = wait_for_leader(cluster)
         run = client.submit(graph)
         wait_until(lambda: run.get_info().committed_count > 100)
         os.kill(worker.pid, signal.SIGKILL)

@@ -8,7 +8,7 @@ takes to copy 900 users. The control revokes after `shard add`.
 import signal
 import sys
 
-from _cluster import IS_CONTROL, Cluster, read_config, report_outcome, write_config
+from _cluster import IS_CONTROL, Cluster, read_config, report_outcome, wait_until, write_config
 
 import caravel
 from caravel.cluster.inspection import probe_replicas
@@ -17,7 +17,10 @@ from caravel.configuration.cluster_file import load_cluster_config
 
 
 def get_applied_index(config):
-    return probe_replicas(config, checks_health=False)[-1].status.applied_index
+    def get_status():
+        return probe_replicas(config, checks_health=False)[-1].status
+
+    return wait_until(get_status, 60, "a status").applied_index
 
 
 with Cluster() as cluster:
