@@ -45,3 +45,24 @@ def test_drain_hands_over_an_output_that_was_redirected_to_a_reader():
     assert (output.task_index, output.holder) == (0, "host:1/a")
     run.apply_command(AdoptOutputs, "host:3/c", [(0, output.generation)])
     assert not list_needed_outputs()
+
+
+def test_drain_waits_for_a_peer_that_has_just_been_suspected():
+    run, messages = RunDriver([[]]), []
+    batcher = Mock(queued_commands=[], held_commands=[])
+    gateway = WorkerGateway(Mock(table=run.table), batcher, list)
+    connections = [Mock(send=messages.append, poll_transfer_progress=lambda: False) for _ in "ab"]
+    for index, connection in enumerate(connections):
+        gateway.accept_connection(connection)
+        connection.on_message(Register(f"host:{index}/a", "worker", 8, "3.11"))
+
+    def poll_for_peers():
+        gateway.handle_tick()
+        connections[0].on_message(Heartbeat([], 0, 0, 0, is_draining=True))
+        return [message for message in messages if isinstance(message, Ownership)][-1].has_peers
+
+    while not gateway.suspicion_count:
+        assert poll_for_peers()
+    connections[1].on_close()
+    answers = [poll_for_peers() for _ in range(200)]
+    assert all(answers[:100]) and not answers[-1]

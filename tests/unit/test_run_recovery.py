@@ -229,6 +229,15 @@ def test_silent_reader_with_a_copy_has_time_to_return(is_restore_first, has_read
     assert has_reader_exited or run.record.outputs[ROOT].holder == "w2"
 
 
+def test_reader_that_has_adopted_its_copy_has_time_to_return():
+    run = commit_root_and_reader()
+    run.table.release_worker("w1", True)
+    run.apply_command(AdoptOutputs, "w2", [(ROOT, run.record.outputs[ROOT].generation)])
+    run.report_output("w3", ROOT)
+    run.commit_task("w3", ROOT, b"other")
+    assert not run.record.status.is_final and run.record.outputs[ROOT].holder == "w2"
+
+
 def test_restore_goes_to_the_leader_if_the_reporter_has_another_cpu_type():
     run = RunDriver([[], [0]])
     run.commit_task("w1+avx512", 0)

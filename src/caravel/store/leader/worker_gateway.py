@@ -66,6 +66,7 @@ MAX_PENDING_RELEASE_COUNT = 16
 # still arriving.
 RETURN_INTERVAL_TICK_COUNT = 5
 MAX_RETURN_TICK_COUNT = 100
+PEER_RETURN_TICK_COUNT = 120  # A draining worker waits this long for a suspected peer.
 # On an overloaded shard, the claim of an offer is probably among the queued commands.
 OVERLOAD_OFFER_DELAY_S = 4.0
 LINK_COMPARISON_TICK_COUNT = 10
@@ -108,7 +109,7 @@ class WorkerGateway:
         self._shards = get_shards()
         self._releasing_ids: set[WorkerId] = set()
         self._paused_sessions: dict[WorkerSession, None] = {}  # While the command queue is full.
-        self._tick_count = 0
+        self._tick_count = self._last_peer_return_tick = 0
         self._silence_limit = SilenceLimit()
         self._last_return_tick = ACTIVE_SILENCE_TICK_COUNT
 
@@ -349,6 +350,8 @@ class WorkerGateway:
         ownership = build_ownership(self._state, self.hints, session)
         peer_count = len(session.group.sessions) - session.is_available
         ownership.has_peers = bool(peer_count or self.registry.previous_worker_count)
+        if session.heartbeat.is_draining and self._tick_count < self._last_peer_return_tick:
+            ownership.has_peers = True
         ownership.upload_allowance, ownership.max_upload_request_size = (
             self.compute_upload_allowance(
                 len(self.registry.sessions), session.heartbeat.requested_upload_size
@@ -377,6 +380,7 @@ class WorkerGateway:
                     late_ids.append(worker_id)
             if overdue_tick_count >= limit.tick_count or tick_count >= IDLE_SILENCE_TICK_COUNT:
                 self.suspicion_count += 1
+                self._last_peer_return_tick = self._tick_count + PEER_RETURN_TICK_COUNT
                 session.is_suspected = True
                 silence_s = session.silent_tick_count * TICK_INTERVAL_S
                 logger.warning("suspecting worker_id=%s after silence_s=%.0f", worker_id, silence_s)

@@ -175,6 +175,7 @@ def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> list[int]:
             faults.lost_holder = None
             if version >= 4:  # A later absence of the holder gets the whole timeout again.
                 faults.failed_restore_count = 0
+                faults.tried_reader_ids = [x for x in faults.tried_reader_ids if x != worker_id]
         if (assignment := record.assignments.get(task_index)) is None:
             continue
         if version == 1 or (version >= 3 and not assignment.was_started):
