@@ -103,3 +103,8 @@ of two causes it was, so both are removed.
   the same. That includes `test_client_faults.py`, `test_recovery.py`, `test_replacements.py` and `test_replica_health.py`.
 
 That test's module also gave every start 5 s. Only the starts that must be refused now have that limit.
+
+A second model reviewed the changes to fault tests for files of running nodes and for probes, and found each as strict as before.
+
+The tests of the changed integration files passed once in a shuffled order. The scripts and test files of the last fixes that we suspected
+passed two to eight times each. Tests that read one answer of `caravel shard` or `caravel nodes` can still meet a probe's timeout.

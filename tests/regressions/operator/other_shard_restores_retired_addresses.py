@@ -85,7 +85,7 @@ def main():
         leader.start_replica()
         cluster.wait_until_healthy()
         got = complete_runs(cluster)
-        print(cluster.run_command("shard").stdout)
+        cluster.wait_until_healthy()
     return report_outcome("3 completed runs of shard 0", got, got == "3")
 
 
