@@ -9,7 +9,8 @@
 
 **Fix.** On a repeat, the client looks at the targets (`graph/dask_overwrites.py`). One is emptied if its directory was created after the
 earlier run's submission, and has no Parquet file, or none of the chunks that the graph writes. Without a birth time, as in a bucket, a
-Zarr group is emptied if a completed run's chunks are all missing. The graph then runs again, under a key that is derived from the earlier
+Zarr group is emptied if a completed run has written its arrays whole, and all their chunks are missing. A region does not count there: a
+model tester showed that its repeat undid a later correction to fill values (`keyed_repeat_of_region_without_chunks.py`). The graph then runs again, under a key that is derived from the earlier
 run's ID (`client/keyed_rewrites.py`), so later and concurrent repeats find that run. A second run must only restore the lost data. So the
 repeat raises an error instead if the graph reads what it writes, has a Zarr or Parquet target that kept its data, or calls a function of
 the user that no write depends on.
@@ -27,7 +28,7 @@ measured.
 
 ## Given up
 
-Without a birth time, as in a bucket or on many network file systems, the repeat returns the earlier run in three cases.
+Without a birth time, as in a bucket or on many network file systems, the repeat returns the earlier run for a region, and in three other cases.
 
 - **Parquet.** The first fix took each directory without files as emptied. It ran a graph twice whose frame was empty, or whose files a
   consumer had moved ([N691](bug-N691-keyed-repeat-without-overwrite-runs-twice.md)).

@@ -6,4 +6,7 @@
 
 **Cause, fix and cost.** Those of [N691](bug-N691-keyed-repeat-without-overwrite-runs-twice.md).
 
-**Tests.** `tests/regressions/state/keyed_repeat_with_empty_output_is_refused.py`.
+It also hit Zarr regions with only fill values, in a bucket or after the run was deleted, and could undo a later correction. Without a
+birth time, a region no longer counts as emptied.
+
+**Tests.** `keyed_repeat_with_empty_output_is_refused.py` and `keyed_repeat_of_region_without_chunks.py` in `tests/regressions/state`.

@@ -62,7 +62,7 @@ def test_only_a_repeat_that_empties_the_target_runs_again(client, tmp_path, kind
         assert (repeat.is_repeat, repeat.id) == (True, run.id)
         if index == 1:
             run.delete()
-            time.sleep(1)  # The ID of a deleted run has its time in whole seconds.
+            time.sleep(1.05)  # The ID of a deleted run has its time in whole seconds.
 
 
 def test_repeated_compute_writes_again(client, tmp_path):
@@ -95,7 +95,7 @@ def test_unfinished_run_is_replaced_only_if_its_directory_is(client, tmp_path, k
     run = submit_write(write := build_write(kind, tmp_path), pool="without-workers")
     try:
         assert submit_write(write).id == run.id
-        time.sleep(0.05)  # The clock of a file system advances once per kernel tick.
+        time.sleep(1.05)  # The ID of a run has its time in whole seconds.
         submit_write(build_write(kind, tmp_path)).result(TIMEOUT_S)
         assert read_total(kind, tmp_path) == 4
     finally:
@@ -158,3 +158,16 @@ def test_parquet_is_written_again_without_birth_times(client, tmp_path, monkeypa
     for _ in range(2):
         run_with_key(client, build_write("parquet", tmp_path), tmp_path)
     assert read_total("parquet", tmp_path) == 4
+
+
+def test_region_without_chunks_is_not_written_again_without_file_times(
+    client, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("caravel.graph.dask_overwrites.read_birth_time", lambda path: None)
+    monkeypatch.setattr("caravel.graph.dask_overwrites._is_older_array", lambda *_: False)
+    target = zarr.open_array(tmp_path, mode="w", shape=4, chunks=2)
+    write = da.store(da.ones(2), target, False, (slice(0, 2),), compute=False)
+    run = run_with_key(client, write, tmp_path)
+    target[:2] = 0  # Zarr deletes the chunk.
+    assert run_with_key(client, write, tmp_path).id == run.id
+    assert not target[:].any()

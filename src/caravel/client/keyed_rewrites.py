@@ -36,13 +36,17 @@ async def rewrite_emptied_targets(
         if (run_id := await find_keyed_run(router, successor_options, deadline)) is None:
             break
         run = AsyncRun(router, run_id, is_repeat=True)
+    from caravel.graph.dask_overwrites import EarlierRun  # Most submissions have no Dask graph.
+
+    id_time = get_generation_time(run.id) + 1
     try:
         info = await run.get_info(deadline.remaining_s)
-        submitted_at, is_complete = info.submitted_at, info.status is RunStatus.COMPLETED
+        is_complete = info.status is RunStatus.COMPLETED
+        earlier_run = EarlierRun(info.submitted_at, info.finished_at, is_complete, id_time)
     except RunNotFoundError:  # It has been deleted.
-        submitted_at, is_complete = get_generation_time(run.id) + 1, True
+        earlier_run = EarlierRun(id_time, id_time, True, id_time)
     targets = graph.write_targets
-    emptied_paths = await asyncio.to_thread(targets.list_emptied_paths, submitted_at, is_complete)
+    emptied_paths = await asyncio.to_thread(targets.list_emptied_paths, earlier_run)
     if not emptied_paths:
         return run
     if targets.has_other_effects or len(emptied_paths) < len(targets):

@@ -10,9 +10,11 @@ import contextlib
 import dataclasses
 import importlib
 import itertools
+import math
 import os
 import posixpath
-from typing import Any
+from collections.abc import Iterator
+from typing import Any, NamedTuple
 
 from caravel.birth_times import read_birth_time
 from caravel.graph.dask_locations import Location, is_instance, locate_array
@@ -20,6 +22,24 @@ from caravel.graph.dask_zarr import list_chunk_indices
 from caravel.listing_caches import invalidate_listings
 
 _REQUEST_BATCH_SIZE = 64
+
+
+class EarlierRun(NamedTuple):
+    """Its times are Unix times."""
+
+    submitted_at: float
+    finished_at: float | None
+    is_complete: bool
+    generated_before: float  # Of its ID, by the client's clock, which may differ from the leader's.
+
+    def was_active_at(self, unix_time: float) -> bool:
+        """If so, a late write can hide that the earlier ones were deleted at `unix_time`."""
+        start_time = max(self.submitted_at, self.generated_before)
+        return start_time < unix_time < (self.finished_at or math.inf)
+
+    def is_final_and_precedes(self, unix_time: float) -> bool:
+        """`finished_at` is not compared, since a short run lies within the clocks' difference."""
+        return self.finished_at is not None and unix_time > self.submitted_at
 
 
 @dataclasses.dataclass
@@ -42,16 +62,18 @@ class WriteTargets:
         if location := locate_array(array):
             self.zarr_writes.setdefault(location, []).append((array, index, region))
 
-    def list_emptied_paths(self, submitted_at: float, is_complete: bool) -> list[str]:
-        """Return the targets that have lost the writes of a run from the Unix time `submitted_at`.
+    def list_emptied_paths(self, run: EarlierRun) -> list[str]:
+        """Return the targets that have lost the writes of `run`.
 
         Missing data alone does not show that: a frame may have no rows, a chunk only fill values,
         and a consumer may have moved the files. An overwrite also creates the directory again.
         """
         paths = []
         for location, writer in self.parquet_writers.items():
-            is_replaced = (_get_birth_time(location) or 0) > submitted_at
-            if is_replaced and not _has_files(writer.fs, writer.path):
+            birth_time = _get_birth_time(location) or 0
+            if run.was_active_at(birth_time) or (
+                run.is_final_and_precedes(birth_time) and not _has_files(writer.fs, writer.path)
+            ):
                 paths.append(location.path)
         groups = collections.defaultdict[str, list[Location]](list)
         for location, writes in self.zarr_writes.items():
@@ -60,12 +82,16 @@ class WriteTargets:
             if is_obstore or (birth_time := _get_birth_time(location)) is None:
                 path = location.path
                 groups[posixpath.dirname(path) if writes[0][0].path else path].append(location)
-            elif birth_time > submitted_at and not _has_written_chunk(writes):
+            elif run.was_active_at(birth_time) or (
+                run.is_final_and_precedes(birth_time) and not _has_written_chunk(writes)
+            ):
                 paths.append(location.path)
-        # Without a birth time, only a completed run's whole group without chunks counts.
-        for locations in groups.values() if is_complete else ():
+        # Without a birth time, only a group whose arrays a completed run has written whole counts.
+        for locations in groups.values() if run.is_complete else ():
             if not any(
-                _is_older_array(item, submitted_at) or _has_written_chunk(self.zarr_writes[item])
+                _is_older_array(item, run.submitted_at)
+                or not _covers_array(self.zarr_writes[item])
+                or _has_written_chunk(self.zarr_writes[item])
                 for item in locations
             ):
                 paths += [item.path for item in locations]
@@ -90,12 +116,18 @@ def _is_older_array(location: Location, unix_time: float) -> bool:
     return False
 
 
+def _iterate_chunk_indices(writes: list[tuple[Any, Any, Any]]) -> Iterator[tuple[int, ...]]:
+    for target, index, region in writes:
+        yield from itertools.product(*list_chunk_indices(target, region, index))
+
+
+def _covers_array(writes: list[tuple[Any, Any, Any]]) -> bool:
+    chunk_count = math.prod(map(len, list_chunk_indices(writes[0][0], None, ())))
+    return len(set(_iterate_chunk_indices(writes))) == chunk_count
+
+
 def _has_written_chunk(writes: list[tuple[Any, Any, Any]]) -> bool:
-    array = writes[0][0]
-    indices = itertools.chain.from_iterable(
-        itertools.product(*list_chunk_indices(target, region, index))
-        for target, index, region in writes
-    )
+    array, indices = writes[0][0], _iterate_chunk_indices(writes)
     if not hasattr(array, "store_path"):  # Zarr 2.
         return any(array._chunk_key(index) in array.chunk_store for index in indices)
     paths = (array.store_path / array.metadata.encode_chunk_key(index) for index in indices)

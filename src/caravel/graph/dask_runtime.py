@@ -109,7 +109,7 @@ def _evaluate_steps(
         return monitor_reads(written, run_id) if written and run_id else contextlib.nullcontext()
 
     with _forward_warnings() if running_task.run_id else contextlib.nullcontext():
-        next_index = start_index
+        next_index, end_index = start_index, start_index + len(steps)
         for write_index, stop_index in write_ranges if running_task.run_id else ():
             if next_index < write_index:
                 with create_monitor():
@@ -121,10 +121,13 @@ def _evaluate_steps(
                         if last_uses.get(register, -1) >= write_index
                     }
                     ranges = [item for item in write_ranges if item[0] >= write_index]
+                    if len(ranges) == 1:  # `written` has an item for each of the graph's files.
+                        written = None
+                        if options and stop_index < end_index:  # These steps are not monitored.
+                            options = options.apply_overrides({"checkpoint": True})
                     state = steps[write_index - start_index :], write_index, registers, written
                     return _bind_steps(*state, ranges, options=options)
             call_steps(write_index, next_index := stop_index)
-        end_index = start_index + len(steps)
         with create_monitor() if next_index < end_index else contextlib.nullcontext():
             call_steps(next_index, end_index)
             return materialize_iterators(registers[end_index - 1])
