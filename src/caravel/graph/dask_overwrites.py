@@ -70,9 +70,9 @@ class WriteTargets:
         """
         paths = []
         for location, writer in self.parquet_writers.items():
-            birth_time = _get_birth_time(location) or 0
-            if run.was_active_at(birth_time) or (
-                run.is_final_and_precedes(birth_time) and not _has_files(writer.fs, writer.path)
+            created_at = _get_birth_time(location) or 0
+            if run.was_active_at(created_at) or (
+                run.is_final_and_precedes(created_at) and not _has_files(writer.fs, writer.path)
             ):
                 paths.append(location.path)
         groups = collections.defaultdict[str, list[Location]](list)
