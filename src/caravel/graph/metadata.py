@@ -47,7 +47,9 @@ def _resolve_run_class(definitions: bytes, token: str) -> type | None:
 
     cls = resolve_run_class(definitions, token)
     if cls is not None and foreign_version.get():  # A token has a digest of its bytecode.
-        own_class = getattr(sys.modules["__main__"], cls.__qualname__, None)
+        own_class: object = sys.modules["__main__"]
+        for name in cls.__qualname__.split("."):
+            own_class = getattr(own_class, name, None)
         if (
             isinstance(own_class, type)
             and own_class.__module__ == cls.__module__

@@ -165,6 +165,12 @@ class ArgumentTensorReducer(TensorReducer):
         self._whole_keys = whole_keys
         self.omitted_storages: dict[int, object] = {}  # By key, those of the separate slices.
 
+    def _is_separate_slice(self, tensor: Any) -> bool:
+        """`reshape` copies a slice with gaps, but would return a view of its compact copy."""
+        torch = sys.modules["torch"]
+        is_plain = type(tensor) is torch.Tensor and tensor.layout == torch.strided
+        return is_plain and tensor.is_contiguous() and super()._is_separate_slice(tensor)
+
     def _is_whole(self, storage: Any) -> bool:
         if self._whole_keys is None or storage._cdata in self._whole_keys:
             return True
