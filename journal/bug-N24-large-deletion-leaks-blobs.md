@@ -16,3 +16,7 @@ and skips the orphan delay.
 **A later gap.** `test_large_deletion_keeps_uploads_valid_and_leaves_no_blob` timed out once in CI. An ordinary scan that ran between an
 epoch and its late sweep had queued the blobs as uploads, which the later scan then spared for 10 minutes. The finds of a scan now have
 their own queue. `test_scan_during_a_late_sweep_delays_no_missed_deletion` forces that order.
+
+**A race in the test.** It still timed out in about 1 of 100 runs on a busy machine. A trace showed that the third replica's write ended 7 ms after
+the blobs' collection, although its copies were already visible. That replica rightly kept them for the orphan delay, as any new upload. The test
+now waits until the writes have ended. Its assertions are the same.

@@ -9,6 +9,7 @@ from caravel.store.blobs import collector, pacing, queues, service, sweeper
 from caravel.store.blobs.disk_storage import DiskStorage
 from caravel.store.blobs.integer_files import save_integer
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
+from caravel.store.blobs.server import BlobServer
 from tests.blob_shard import (
     BlobReplica,
     generate_blob,
@@ -115,15 +116,35 @@ def few_tombstones(monkeypatch):
     monkeypatch.setattr(pacing, "MAX_UNSWEPT_EPOCH_COUNT", 2)
 
 
+@pytest.fixture
+def save_all_copies(monkeypatch):
+    """A copy is visible before its write ends, and a later end would start its orphan delay."""
+    execute_request, active_requests = BlobServer._execute_request, []
+
+    async def record_request(*args):
+        active_requests.append(None)
+        try:
+            return await execute_request(*args)
+        finally:
+            active_requests.pop()
+
+    async def save_blobs(shard, blobs):
+        await shard.save_blobs(blobs)
+        await wait_until_async(lambda: sum(map(shard.count_copies, blobs)) == 3 * len(blobs))
+        await wait_until_async(lambda: not active_requests)
+
+    monkeypatch.setattr(BlobServer, "_execute_request", record_request)
+    return save_blobs
+
+
 @pytest.mark.parametrize("slow_count", [1, 2, 3])
 @run_in_event_loop
 async def test_large_deletion_keeps_uploads_valid_and_leaves_no_blob(
-    tmp_path, few_tombstones, slow_count
+    tmp_path, few_tombstones, save_all_copies, slow_count
 ):
     blobs = dict(map(generate_blob, [100] * 60))
     async with open_blob_shard(tmp_path) as shard:
-        await shard.save_blobs(blobs)
-        await wait_until_async(lambda: sum(map(shard.count_copies, blobs)) == 3 * len(blobs))
+        await save_all_copies(shard, blobs)
         locks = [replica.service._sweeper._lock for replica in shard.replicas[-slow_count:]]
         for lock in locks:
             await lock.acquire()
@@ -140,11 +161,12 @@ async def test_large_deletion_keeps_uploads_valid_and_leaves_no_blob(
 
 
 @run_in_event_loop
-async def test_scan_during_a_late_sweep_delays_no_missed_deletion(tmp_path, few_tombstones):
+async def test_scan_during_a_late_sweep_delays_no_missed_deletion(
+    tmp_path, few_tombstones, save_all_copies
+):
     blobs = dict(map(generate_blob, [100] * 30))
     async with open_blob_shard(tmp_path) as shard:
-        await shard.save_blobs(blobs)
-        await wait_until_async(lambda: sum(map(shard.count_copies, blobs)) == 3 * len(blobs))
+        await save_all_copies(shard, blobs)
         late_service = shard.replicas[2].service
         async with late_service._sweeper._lock:
             shard.release_blobs(list(blobs))
