@@ -142,6 +142,9 @@ class BlobReplica:
     def get_replica_addresses(self):
         return self.shard.addresses
 
+    def get_voter_indices(self):
+        return list(range(len(self.shard.addresses)))
+
 
 class BlobShard:
     """Three replicas, of which replica 0 leads, and a client with a node's credentials."""

@@ -1,6 +1,7 @@
 """Copies of a replica's directory that have the original's inode, as block-level clones do."""
 
 import contextlib
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -79,21 +80,24 @@ class LocalLink:
 
 @pytest.fixture
 def start_storage(tmp_path, s3_server, monkeypatch):
-    """Return a function that starts or restarts one of three replicas, and verifies its prefix."""
+    """Return a function that starts or restarts a replica, and verifies its prefix.
+
+    The shard has three voters, and is growing by two learners.
+    """
     monkeypatch.setattr(bucket_ownership, "_CLAIM_TIMEOUT_S", 0.0)
     (tmp_path / "shard.identity").touch()
-    links = {}
+    links, host = {}, SimpleNamespace(get_voter_indices=lambda: [0, 1, 2])
 
     async def start_storage(replica_index, prefix):
         config = msgspec.structs.replace(s3_server.config, prefix=prefix)
-        addresses, directory = ["host:1"] * 3, tmp_path / str(replica_index)
+        addresses, directory = ["host:1"] * 5, tmp_path / str(replica_index)
         prepare_claim(directory, replica_index, addresses[0])
 
         def get_peer_links():
             return [link for index, link in links.items() if index != replica_index]
 
         storage = bucket_ownership.OwnedObjectStorage(
-            config, tmp_path.name, replica_index, addresses, directory, None, None, get_peer_links
+            config, tmp_path.name, replica_index, addresses, directory, None, host, get_peer_links
         )
         links[replica_index] = LocalLink(storage)
         with contextlib.suppress(OSError):
@@ -135,6 +139,18 @@ async def test_replica_saves_no_blob_while_its_peer_can_change_the_prefix(start_
     await other_storage.verify_access()
     with pytest.raises(OSError, match="start the other replicas"):
         await storage.verify_access()
+
+
+@run_in_event_loop
+async def test_only_voters_decide_the_prefix_of_a_growing_shard(start_storage):
+    learners = [await start_storage(replica_index, "wrong") for replica_index in (3, 4)]
+    voters = [await start_storage(replica_index, "right") for replica_index in (0, 1)]
+    for storage in voters:
+        await storage.verify_access()
+    for storage in learners:
+        with pytest.raises(OSError, match="start the other replicas"):
+            await storage.verify_access()
+    await (await start_storage(3, "right")).verify_access()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N27: it equals the original")

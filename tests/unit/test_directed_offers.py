@@ -7,6 +7,7 @@ from caravel.protocol.worker_messages import ClaimTasks, Register, RestoreOutput
 from caravel.store.leader import directed_offers
 from caravel.store.leader.directed_offers import DirectedOffers
 from caravel.store.leader.sessions import WorkerRegistry
+from caravel.store.leader.worker_gateway import WorkerGateway
 from tests.run_driver import RunDriver
 
 
@@ -151,3 +152,13 @@ def test_retry_waits_for_an_idle_worker_that_a_new_leader_has_released(have_work
     offers.add_tasks([(run.header.run_id, 0)])
     offers.send_due_offers()
     assert recipient_ids == ["faulty"] * have_workers_restarted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N716: the log has no unused worker")
+def test_retry_waits_for_a_worker_that_has_never_had_a_task():
+    run = RunDriver([[]], retry_delay_s=0)
+    gateway = WorkerGateway(Mock(table=run.table), Mock(), list)
+    gateway.accept_connection(connection := Mock())
+    connection.on_message(Register("unused", "unused", 1, "3.11"))
+    run.fail_attempt("faulty", 0, "exception")
+    assert start_leader(run, ["faulty"])[1] == []

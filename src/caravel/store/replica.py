@@ -243,3 +243,7 @@ class _BlobHost:
         ]
         addresses.insert(self._replica.replica_index, raft.address)
         return addresses
+
+    def get_voter_indices(self) -> list[int]:
+        voters = self._replica.raft.latest_membership.list_voters()
+        return sorted({member.replica_index for member in voters})

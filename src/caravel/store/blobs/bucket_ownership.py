@@ -131,7 +131,6 @@ class OwnedObjectStorage(ObjectStorage):
         self._owners = open_bucket(config, shard_prefix, "owners.v1")
         self._owners_url = f"s3://{config.bucket}/{self._owners.prefix}"
         self._get_peer_links = get_peer_links
-        self._majority_count = len(addresses) // 2 + 1
         self._location_problem: str | None = None
         self._directory = directory
         self._claim = _load_claim(directory, replica_index)
@@ -209,16 +208,18 @@ class OwnedObjectStorage(ObjectStorage):
             await asyncio.sleep(_CLAIM_POLL_INTERVAL_S)
 
     async def _collect_claims(self, claims: dict[str, bool]) -> bool:
-        """Query each peer once, and return True as soon as a majority of `claims` is bound."""
+        """Query each peer once, and return True as soon as a majority of the voters is bound."""
+        voter_names = {f"replica-{index}" for index in self._host.get_voter_indices()}
+        majority_count = len(voter_names) // 2 + 1
 
         async def add_claim(claim: BucketClaim | _Claim) -> bool:
             claims[claim.key.partition(".")[0]] = claim.is_bound
-            if len(claims) >= self._majority_count and not self._is_prefix_verified:
+            if len(voter_names & claims.keys()) >= majority_count and not self._is_prefix_verified:
                 async with self._check_lock:
                     self._is_prefix_verified = True
                     await self._save_written_tokens()
                 claims[self._claim.key.partition(".")[0]] = True
-            return sum(claims.values()) >= self._majority_count
+            return sum(claims.get(name, False) for name in voter_names) >= majority_count
 
         if await add_claim(self._claim):
             return True

@@ -38,3 +38,6 @@ class BlobHost(Protocol):
 
     def get_replica_addresses(self) -> list[str]:
         """Return the current addresses of this shard's replicas."""
+
+    def get_voter_indices(self) -> list[int]:
+        """Return the replica indices that have a voter, which a learner is not yet."""

@@ -80,6 +80,7 @@ class HostState(Record):
     logged_nonce: int | None
     gc_epoch: int
     replica_addresses: list[str]
+    voter_indices: list[int]
 
 
 class FindReferencedBlobs(Message):

@@ -135,7 +135,11 @@ class BlobProcess:
                 logged_nonce = ledger.get_logged_nonce(self._replica_index)
                 addresses = host.get_replica_addresses()
                 return messages.HostState(
-                    host.get_nonce(), logged_nonce, ledger.gc_epoch, addresses
+                    host.get_nonce(),
+                    logged_nonce,
+                    ledger.gc_epoch,
+                    addresses,
+                    host.get_voter_indices(),
                 )
             case messages.FindReferencedBlobs(blob_ids):
                 return host.find_referenced_blobs(blob_ids)

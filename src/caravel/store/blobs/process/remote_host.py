@@ -60,6 +60,9 @@ class RemoteHost:
     def get_replica_addresses(self) -> list[str]:
         return self._get_state().replica_addresses
 
+    def get_voter_indices(self) -> list[int]:
+        return self._get_state().voter_indices
+
     def is_revoked(self, principal: Principal) -> bool:
         return bool(self._get_cached_answer(messages.CheckRevocation(principal.credential_id)))
 
