@@ -20,7 +20,7 @@ The function and its write stay one task. If the task has read the target when i
 graph (`graph/dask_runtime.py`). A returned graph is durable before it starts, and its parent never executes again, so it is a
 checkpoint inside the task. A lazy partition is read to its end before it is returned. This also fixes N401 and N408.
 
-Writes to files always work so. Writes of array chunks are fused only if the graph would otherwise be too large, since a returned graph
+Writes to single files always work so. Writes of array chunks, and [of Parquet](bug-N704-executor-crash-destroys-updated-parquet-file.md), are fused only if the graph would otherwise be too large, since a returned graph
 sends the target from a worker, and separate tasks have had far more testing.
 
 Returned graphs count toward the run's limits, and a run that reached one would leave an update half applied. The first version put each

@@ -246,8 +246,14 @@ class _GraphConverter:
             is_only_reader
             and input_keys[0] in self._chains
             and get_options(key, {}) == get_options(input_keys[0], {})
-            and (key in self._monitored_keys or input_keys[0] not in self._monitored_keys)
+            and (
+                key in self._monitored_keys
+                or input_keys[0] not in self._monitored_keys
+                or self._chains[input_keys[0]].builder.write_ranges
+            )
         ):
+            if input_keys[0] in self._monitored_keys:
+                self._monitored_keys.add(key)
             chain = self._chains.pop(input_keys[0])
             inputs = {input_keys[0]: chain.result}
         else:

@@ -223,10 +223,11 @@ def separate_updated_reads(
 ) -> UpdatedReads:
     """Give each read of written data a task of its own.
 
-    Each write must already have its own key. Unless `fuses_stores`, the write of an array's chunk
-    is also separated from the user's code.
+    Each write must already have its own key. Unless `fuses_stores`, the write of an array's chunk,
+    or to a local directory of Parquet or ORC files, is also separated from the user's code.
     """
     written, write_keys, target_keys, store_keys = _WrittenData(), set(), set(), set()
+    dataset_keys: set[Any] = set()
     for key, entry in editor.entries.items():
         if not isinstance(entry, Task) or entry.has_subgraph():
             continue
@@ -237,6 +238,11 @@ def separate_updated_reads(
                 target_keys.add(editor.find_argument_key(entry.args[1]))
         elif write := find_file_write(*editor.resolve_call(entry)):
             written.add_file(write.location)
+            if write.is_directory and write.location and write.location.is_local:
+                # Arrow reads natively, so a repeat of a fused task could read its own write
+                # unnoticed. A new directory counts too, since the tasks select the seeds.
+                written.files.add(write.location)
+                dataset_keys.add(key)
         else:
             continue
         write_keys.add(key)
@@ -275,12 +281,13 @@ def separate_updated_reads(
         return UpdatedReads(read_keys, write_keys=write_keys)
     arrays, files = frozenset(written.arrays), frozenset(written.files)
     locations = WrittenLocations(arrays, written.has_unknown_array, files)
-    monitored_keys = _separate_user_code(editor, write_keys, store_keys, fuses_stores)
+    separated_keys = set() if fuses_stores else store_keys | dataset_keys
+    monitored_keys = _separate_user_code(editor, write_keys, store_keys, separated_keys)
     return UpdatedReads(read_keys, monitored_keys, locations, write_keys)
 
 
 def _separate_user_code(
-    editor: GraphEditor, write_keys: set[Any], store_keys: set[Any], fuses_stores: bool
+    editor: GraphEditor, write_keys: set[Any], store_keys: set[Any], separated_keys: set[Any]
 ) -> set[Hashable]:
     """Return the ancestors of writes that call the user's code, or take a value from it.
 
@@ -308,7 +315,7 @@ def _separate_user_code(
                 editor.entries[key] = Task(entry.key, entry.func, *arguments, **entry.kwargs)
                 keys.add(chunk_key)
                 input_keys.discard(source)
-            if key in store_keys and not fuses_stores:
+            if key in separated_keys:
                 editor.keep_keys(input_keys)
             elif input_keys or key in store_keys:
                 keys.update((key, editor.owner_keys.get(key, key)))
