@@ -108,3 +108,6 @@ A second model reviewed the changes to fault tests for files of running nodes an
 
 The tests of the changed integration files passed once in a shuffled order. The scripts and test files of the last fixes that we suspected
 passed two to eight times each. Tests that read one answer of `caravel shard` or `caravel nodes` can still meet a probe's timeout.
+
+The wait for the end of writes in `test_blob_collection.py` was reviewed too, and is as strict. With the end of one replica's writes delayed
+by 0.7 s, two of its cases failed before that change, and none after it. Its four cases then passed 30 times each.
