@@ -1,13 +1,13 @@
 # What the fixes of 0.5.0 cost the main job
 
-Each `bug-*.md` has the cost of its own fix, mostly by reasoning. This is the one measurement of all fixes together.
+Each `bug-*.md` has the cost of its own fix, mostly by reasoning. These are measurements of all fixes together.
 
 ```sh
 python -m benchmarks.mix --workers 128 --scale 0.05 --rate 1920 --duration 30 --timeout 40 --seed 3001
 ```
 
 It ran alternately on 0.4.0 (e4673cc) and on 270367e, on a machine with 32 cores that ran nothing else, with no limit on the links. One worker was
-killed every 10 s. A few later fixes are not included. Nothing was tuned.
+killed every 10 s. Nothing was tuned.
 
 | | 0.4.0 | 270367e |
 |---|---|---|
@@ -23,6 +23,19 @@ killed every 10 s. A few later fixes are not included. Nothing was tuned.
 
 Only the last pair had a quiet host. There the throughput is equal, the machine's CPU time is 3.6% higher and the client's is 70% higher. The medians
 of the machine's CPU time differ by 5.4%, which is within the range of 0.4.0. An earlier measurement of a3f70eb gave 1.7%.
+
+The same comparison ran again on a27b206, which has the later fixes. The counts of failed runs and the client's CPU time were not recorded.
+
+| | 0.4.0 | a27b206 |
+|---|---|---|
+| Sustained tasks/s | 1,628, 2,244, 2,246 | 2,163, 2,234, 2,228 |
+| Largest slowdown | 16.0, 4.37, 4.19 | 5.03, 4.92, 4.94 |
+| CPU seconds of the machine | 816, 635, 633 | 684, 674, 681 |
+| Client's part of a critical path, ms | 94, 87, 87 | 157, 165, 163 |
+| p50 from a kill to a task's restart, s | 0.83, 0.22, 0.19 | 0.23, 0.20, 0.23 |
+
+The first run of 0.4.0 was slow for an unknown reason. Against its other two, the throughput is within 4%, the machine's CPU time is 7% higher, and the
+largest slowdown is 16% higher.
 
 This job passes only plain payloads. It does not show the largest costs: storing the intermediate outputs of unverified types, and the slower `bind`
 after a change of state (about 0.9 ms before, and 1.6 to 2.1 ms now, on a busy machine).
