@@ -23,3 +23,8 @@ An earlier attempt separated every such write. This script then passed, but the 
 ## Test
 
 `tests/regressions/state/seeded_write_differs_when_files_exist.py`.
+
+## Given up
+
+Parquet or ORC files that are written over existing ones still get other draws, in the script's case `parquet`. That write must be a task of its
+own (N704). Separating it for a new directory too gave equal draws, but then one worker's crash failed an ordinary write (N727).

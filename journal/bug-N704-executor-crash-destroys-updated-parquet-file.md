@@ -6,8 +6,8 @@
 
 **Cause.** Arrow opens the file natively, so the read is not noticed. A separate write repeats alone while its worker has the partition.
 
-**Fix.** A write to a local directory of Parquet or ORC files is a task of its own again. That also holds for a new directory, so the seeds
-do not depend on existing files (N408).
+**Fix.** A write to a local directory that has Parquet or ORC files is a task of its own again. At first that also held for a new directory, so that the
+seeds did not depend on existing files (N408). That caused N727.
 
 **Tests.** `tests/regressions/state/executor_crash_destroys_updated_parquet_file.py`.
 

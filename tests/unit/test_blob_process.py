@@ -15,7 +15,7 @@ async def start_service():
     listener = Listener(config.credentials)
     await listener.start("127.0.0.1:0")
     host = Mock(get_nonce=int, get_replica_addresses=list, propose_collection=bool)
-    host.list_referenced_blobs.return_value = []
+    host.list_referenced_blobs.return_value = host.get_voter_indices.return_value = []
     process.start_service(listener, host, BlobLedger(1), bool)
     await process.wait_until_started()
 

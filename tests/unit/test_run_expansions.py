@@ -3,7 +3,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from caravel.graph.compiler import pause_garbage_collection
+from caravel.garbage_collection import pause_garbage_collection
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.plan import ReturnedGraph
 from caravel.protocol.tasks import BlobReceipt

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from caravel.client.rerun_reasons import Call, RerunAnalysis
 from caravel.client.stored_tasks import StoredTasks
+from caravel.garbage_collection import pause_garbage_collection
 from caravel.graph.call_keys import iterate_task_calls, list_arguments
-from caravel.graph.compiler import CompiledGraph, pause_garbage_collection
+from caravel.graph.compiler import CompiledGraph
 from caravel.protocol.client_messages import RerunReason, RunInfo, RunStatus
 from caravel.protocol.dask_limits import UPDATE_TASK_NAME
 from caravel.protocol.errors import IncompatibleVersionError, InvalidArgumentError

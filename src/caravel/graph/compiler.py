@@ -1,16 +1,15 @@
 """Compiles a graph to a `Plan` and its blobs."""
 
-import contextlib
 import dataclasses
 import functools
-import gc
 import itertools
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Mapping, Sequence, Sized
 from typing import Any
 
 import msgspec
 
+from caravel.garbage_collection import pause_garbage_collection
 from caravel.graph.environments import build_environment
 from caravel.graph.functions import FunctionTable
 from caravel.graph.keyed import bind_keyed_graph, return_value
@@ -61,19 +60,6 @@ class CompiledGraph:
     referenced_outputs: dict[int, ImportedOutput] = dataclasses.field(default_factory=dict)
     # Compiles the same outputs with `copied_indices` and `computes_call_keys`.
     recompile: Callable[[Sequence[int], bool], "CompiledGraph"] | None = None
-
-
-@contextlib.contextmanager
-def pause_garbage_collection() -> Iterator[None]:
-    """A compilation's objects form no cycles, yet would trigger collections of the whole heap."""
-    was_enabled = gc.isenabled()
-    if was_enabled:
-        gc.disable()
-    try:
-        yield
-    finally:
-        if was_enabled:
-            gc.enable()
 
 
 @pause_garbage_collection()

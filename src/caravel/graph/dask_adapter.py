@@ -11,7 +11,8 @@ from dask._task_spec import Alias, DataNode, convert_legacy_graph
 from dask.base import get_annotations
 from dask.utils import key_split
 
-from caravel.graph.compiler import CompiledGraph, compile_outputs, pause_garbage_collection
+from caravel.garbage_collection import pause_garbage_collection
+from caravel.graph.compiler import CompiledGraph, compile_outputs
 from caravel.graph.dask_annotations import AnnotatedGraph, convert_annotations
 from caravel.graph.dask_barriers import add_marker_barriers, has_other_user_calls
 from caravel.graph.dask_client_steps import ClientSteps, extract_client_steps

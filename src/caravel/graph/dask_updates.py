@@ -224,7 +224,7 @@ def separate_updated_reads(
     """Give each read of written data a task of its own.
 
     Each write must already have its own key. Unless `fuses_stores`, the write of an array's chunk,
-    or to a local directory of Parquet or ORC files, is also separated from the user's code.
+    or over local Parquet or ORC files, is also separated from the user's code.
     """
     written, write_keys, target_keys, store_keys = _WrittenData(), set(), set(), set()
     dataset_keys: set[Any] = set()
@@ -238,10 +238,8 @@ def separate_updated_reads(
                 target_keys.add(editor.find_argument_key(entry.args[1]))
         elif write := find_file_write(*editor.resolve_call(entry)):
             written.add_file(write.location)
-            if write.is_directory and write.location and write.location.is_local:
-                # Arrow reads natively, so a repeat of a fused task could read its own write
-                # unnoticed. A new directory counts too, since the tasks select the seeds.
-                written.files.add(write.location)
+            if write.is_directory and write.location in written.files:
+                # Arrow reads natively, so a fused task's repeat could read its own write unnoticed.
                 dataset_keys.add(key)
         else:
             continue

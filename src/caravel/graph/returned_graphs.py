@@ -5,8 +5,9 @@ from typing import Any
 
 import msgspec
 
+from caravel.garbage_collection import pause_garbage_collection
 from caravel.graph.call_keys import compute_call_keys
-from caravel.graph.compiler import BlobTable, build_plan, pause_garbage_collection
+from caravel.graph.compiler import BlobTable, build_plan
 from caravel.graph.functions import FunctionTable
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, task

@@ -16,11 +16,13 @@ from collections.abc import Callable, Collection
 from typing import Any, TypeVar
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.instances import (
     PICKLING_METHOD_NAMES,
     has_plain_instances,
     reduce_without_hooks,
 )
+from caravel.serialization.task_state.live_state import active
 
 T = TypeVar("T")
 
@@ -87,7 +89,10 @@ def _reduce_whole_view(view: Any) -> Any:
     is_plain = type(mapping) in (dict, collections.OrderedDict, collections.Counter)
     if type(mapping) is collections.defaultdict:  # A function's closure may hold anything.
         is_plain = isinstance(mapping.default_factory, type | None)
-    is_attached = (is_plain and not _detaches_views.get()) or _exposes_environ(mapping)
+    # The variables that a task has set end with it, so its proxy is a copy.
+    is_in_task = running_task.run_id is not None or active.state is not None
+    is_attached = is_plain and not _detaches_views.get()
+    is_attached = is_attached or (not is_in_task and _exposes_environ(mapping))
     return reduce_dict_view(view) if is_attached else NotImplemented
 
 

@@ -1,3 +1,5 @@
+# case:
+# case: parquet known-issue: N408
 """A seeded script writes other random numbers when it is repeated, because its files exist then.
 
 The control removes the files before the repeat.
@@ -6,6 +8,7 @@ The control removes the files before the repeat.
 import pathlib
 import random
 import shutil
+import sys
 
 import dask.dataframe as dd
 import numpy as np
@@ -21,6 +24,9 @@ def write_samples(client):
     random.seed(1)
     np.random.seed(1)
     frame = dd.from_map(draw_sample, range(3), meta={"value": int})
+    if "parquet" in sys.argv:
+        frame.to_parquet("output", compute_kwargs={"scheduler": client.get})
+        return pd.read_parquet("output")["value"].tolist()
     paths = frame.to_csv("output/*.csv", index=False, compute_kwargs={"scheduler": client.get})
     return [pathlib.Path(path).read_text().split()[1] for path in paths]
 

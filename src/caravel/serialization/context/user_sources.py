@@ -15,6 +15,7 @@ import warnings
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from caravel.garbage_collection import pause_garbage_collection
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.context.code_outlines import build_outline
 from caravel.serialization.context.executed_code import (
@@ -149,7 +150,12 @@ def read_source(path: str, spec_id: int) -> str:
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def parse_source(text: str) -> ast.Module:
-    with contextlib.suppress(SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
+    with (
+        contextlib.suppress(SyntaxError, ValueError),
+        warnings.catch_warnings(action="ignore"),
+        # A finalizer would let another parse start, which raises `SystemError` (CPython gh-106905).
+        pause_garbage_collection(),
+    ):
         return ast.parse(text)
     return ast.Module([], [])
 
