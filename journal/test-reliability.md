@@ -111,3 +111,8 @@ passed two to eight times each. Tests that read one answer of `caravel shard` or
 
 The wait for the end of writes in `test_blob_collection.py` was reviewed too, and is as strict. With the end of one replica's writes delayed
 by 0.7 s, two of its cases failed before that change, and none after it. Its four cases then passed 30 times each.
+
+## A slow test in a large process
+
+`test_output_of_a_task_is_the_result_of_its_graph[sequential]` exceeded the suite's 300 s once, at a load of over 100 on 32 cores. It takes 7 s alone, and 63 s
+after the collection of all tests. Most of that is the capture of state in its 1,100 nested binds; why that grows was not traced. Its limit is now 900 s.
