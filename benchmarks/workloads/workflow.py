@@ -62,7 +62,7 @@ class Workflow:
         finish_times: list[float] = []
         for inputs, duration_s in zip(self.shape, self.durations_s, strict=True):
             finish_times.append(max(map(finish_times.__getitem__, inputs), default=0) + duration_s)
-        return finish_times[-1]
+        return max(finish_times)
 
 
 def generate_keys(task_count: int) -> list[tuple[str, int]]:

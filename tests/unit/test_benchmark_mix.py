@@ -7,6 +7,7 @@ from benchmarks.workloads.arrivals import generate_arrivals
 from benchmarks.workloads.mixes import MIXES
 from benchmarks.workloads.scenarios import FLOOD_USER, generate_flood
 from benchmarks.workloads.shapes import build_flat_fan_out
+from benchmarks.workloads.workflow import Workflow
 
 
 def test_scheduled_jobs_arrive_together_and_add_no_runs():
@@ -46,3 +47,8 @@ def test_flood_offers_twice_the_peak_mostly_in_long_tasks_of_one_user():
 def test_busy_fraction_counts_only_slot_time_within_the_interval():
     run_details = [{"running_tasks": count_overlaps([(0, 15), (18, 30)])}, {}]
     assert compute_busy_fraction(run_details, slot_count=2, start_time=10, end_time=20) == 0.35
+
+
+def test_critical_path_is_the_longest_path_to_any_output():
+    workflow = Workflow([[], [0], [0]], durations_s=[1.0, 5.0, 2.0], sizes=[8, 8, 8], seed=0)
+    assert workflow.compute_critical_path_s() == 6.0
