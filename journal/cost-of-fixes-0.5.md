@@ -1,6 +1,6 @@
 # What the fixes of 0.5.0 cost the main job
 
-Each `bug-*.md` has the cost of its own fix, mostly by reasoning. These are measurements of all fixes together.
+Each `bugs/*.md` has the cost of its own fix, mostly by reasoning. These are measurements of all fixes together.
 
 ```sh
 python -m benchmarks.mix --workers 128 --scale 0.05 --rate 1920 --duration 30 --timeout 40 --seed 3001

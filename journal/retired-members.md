@@ -79,7 +79,7 @@ the minimum version, which alone had stopped it.
 
 ## Limits
 
-These are the limits of 0.4.0. The files `bug-K1-*.md` to `bug-K5-*.md` and `bug-K44-*.md` say what 0.5.0 has changed.
+These are the limits of 0.4.0. The files `bugs/K1-*.md` to `bugs/K5-*.md` and `bugs/K44-*.md` say what 0.5.0 has changed.
 
 - H2 remains. A client is misled only if its file is as old as the ended membership and it has met no later leader, **and** no
   machine of that membership has a newer file, **and** no current replica has reached any of them since they lost their disks. The old

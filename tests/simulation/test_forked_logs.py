@@ -91,7 +91,7 @@ def test_partitioned_backup_and_retired_machines_elect_no_leader(shard, monkeypa
 
 @pytest.mark.parametrize("has_empty_disk", [False, True])
 def test_retired_machines_have_the_inputs_of_a_shard_after_a_power_loss(shard, has_empty_disk):
-    """The premise of the proof in journal/bug-K1-retired-machines-lead.md."""
+    """The premise of the proof in journal/bugs/K1-retired-machines-lead.md."""
 
     def read_inputs(machine):
         files = [file.read() for file in machine.disk.wal_files]

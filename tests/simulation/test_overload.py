@@ -1,6 +1,6 @@
 """Overload and CPU starvation, on the fake clock. Pauses stand for waits in a run queue.
 
-See journal/bug-K51-*.md and journal/bug-K69-*.md.
+See journal/bugs/K51-*.md and journal/bugs/K69-*.md.
 """
 
 import pytest

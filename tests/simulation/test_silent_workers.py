@@ -1,4 +1,4 @@
-"""The delays that silent workers cause, on the fake clock. See journal/bug-K69-*.md."""
+"""The delays that silent workers cause, on the fake clock. See journal/bugs/K69-*.md."""
 
 import pytest
 

@@ -1,0 +1,14 @@
+# N139: a `TypeVar` failed its run after a worker crash
+
+**Found by.** A model tester, on 0.4.0.
+
+**Symptom.** A task read the output, its worker was killed, and the run failed with `DigestMismatch` although the function is
+deterministic.
+
+**Cause.** cloudpickle gives it a random tracking ID.
+
+**Fix.** The output is stored durably, as in [N133](N133-nullable-dataframe-fails-after-crash.md).
+
+**Tests.** `type_variable_fails_after_crash.py`, and `test_output_stability.py`.
+
+**Cost.** One upload per such output.
