@@ -26,4 +26,4 @@ must count belongs in an argument or in the key.
 
 ## Test
 
-The case K30 of `tests/regressions/known/earlier_run_replaces_new_computation.py`, an expected failure.
+The case K30 of `tests/regressions/client/earlier_run_replaces_new_computation.py`, an expected failure.

@@ -13,4 +13,4 @@
 
 `"%s" % node`, `str.join` and an f-string around `str(node)` build an exact `str` in C, and call no method of the label. Once that is cut
 or hashed, the value has no trace of the node. The only earlier hook is `__str__`, which cannot tell these calls from `print(node)` or
-`print("%s" % node)`. `tests/regressions/known/formatted_node_label_is_hashed.py` is the expected failure.
+`print("%s" % node)`. `tests/regressions/graph/formatted_node_label_is_hashed.py` is the expected failure.

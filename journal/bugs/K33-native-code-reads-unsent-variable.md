@@ -6,7 +6,7 @@
 
 **Cause.** A variable is sent only if code reads or names it, because sent variables are stored with the run, and many are secrets.
 
-**Tests.** The `K33` case of `tests/regressions/known/task_differs_from_direct_call.py`, an expected failure.
+**Tests.** The `K33` case of `tests/regressions/serialization/task_differs_from_direct_call.py`, an expected failure.
 
 ## Given up
 

@@ -15,6 +15,6 @@ call lists a store's directories.
 
 - **Fix:** With OpenSSL 3, the client reads the paths from the private `BY_DIR` structure of the store's lookup, and sends the authorities in
   their hashed files. A context with only a directory is therefore no longer refused. It was tested with OpenSSL 3.0 and 3.6.
-- **Test:** `tests/regressions/known/httpx_client_loses_its_directory.py`.
+- **Test:** `tests/regressions/serialization/httpx_client_loses_its_directory.py`.
 - **Cost:** Each context's directories are read once. A store without one gets an empty lookup. Not measured.
 - **Limits:** Other TLS libraries have other layouts, and some Python builds hide OpenSSL's symbols. There, the directory is still omitted.

@@ -17,7 +17,7 @@ uncommitted writes, `bind` waits up to 0.5 s for that transaction's end before i
 **Rejected.** Sending no query would lose the documented `SET` variables and the refusal of uncommitted writes. Omitting only the
 rollback would leave the connection idle in a transaction, with a frozen `now()`.
 
-**Tests.** `tests/regressions/known/bind_rolls_back_another_threads_writes.py` and `tests/integration/test_postgres_sessions.py`.
+**Tests.** `tests/regressions/graph/bind_rolls_back_another_threads_writes.py` and `tests/integration/test_postgres_sessions.py`.
 
 **Cost.** One round trip instead of three on an idle connection, and two more inside a transaction. Not measured.
 

@@ -18,7 +18,7 @@ taken as a value. It is ignored now.
 **Rejected.** Refusing such writes would break `to_zarr(append_dim=...)`. A file lock would let a paused worker block all writers.
 Reading the chunk back after the write misses a writer that has read earlier and writes later.
 
-**Tests.** The `zarr` case of `tests/regressions/known/dask_annotations_and_chunks_are_lost.py`, and
+**Tests.** The `zarr` case of `tests/regressions/dask_adapter/dask_annotations_and_chunks_are_lost.py`, and
 `tests/integration/test_dask_storage.py`.
 
 **Cost.** With `compute`, those chunks pass through the store and the client. A partial chunk is read twice, and the chunks of one

@@ -6,7 +6,7 @@
 
 **Cause.** The exception comes from the task's own code, so it counts as a failed attempt.
 
-**Tests.** The `K42` case of `tests/regressions/known/worker_without_client_files_fails_run.py`, an expected failure.
+**Tests.** The `K42` case of `tests/regressions/worker/worker_without_client_files_fails_run.py`, an expected failure.
 
 ## Given up
 

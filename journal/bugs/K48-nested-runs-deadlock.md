@@ -12,7 +12,7 @@ its slot.
 **Rejected.** Releasing the slot at every wait would start all outer tasks at once, each with an executor. Raising would fail
 programs that another worker or a long task's end unblocks.
 
-**Tests.** The `K48` case of `tests/regressions/known/run_never_ends.py`, and
+**Tests.** The `K48` case of `tests/regressions/worker/run_never_ends.py`, and
 `test_tasks_that_wait_for_their_own_submissions_release_their_slots`, which replaces a test of the stall's report.
 
 **Cost.** A few seconds before each release. The task then finishes without a slot, so its worker can exceed its CPU and memory

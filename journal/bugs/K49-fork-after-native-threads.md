@@ -12,7 +12,7 @@ the worker kills it as a crash. It also ends the idle executors with threads, so
 **Rejected.** A new executor after each task that uses Polars would repeat its import. Restarting at every such fork would repeat
 the side effects of tasks whose children never use the library.
 
-**Tests.** The `K49` case of `tests/regressions/known/run_never_ends.py`.
+**Tests.** The `K49` case of `tests/regressions/worker/run_never_ends.py`.
 
 **Cost.** About 12 s and one crash attempt per hang. A few reads of `/proc` per second for each long task in an executor with
 threads.

@@ -25,7 +25,7 @@ can set without a system call, have the same effect. The attack needs a second a
 
 ## Test
 
-`tests/regressions/known/chmod_exposes_secret_under_landlock.py`, an expected failure.
+`tests/regressions/executor/chmod_exposes_secret_under_landlock.py`, an expected failure.
 
 A model that had not written it reviewed the change that marked this test `intermittent`. It was weaker: the test could pass unnoticed, after
 a fix or if the script no longer showed the bug. The mark is removed. The script now repeats its task until the other account has read the

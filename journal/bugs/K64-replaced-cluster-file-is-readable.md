@@ -23,4 +23,4 @@ a task that polls. `.caravel`, `/var/lib/caravel` and `CARAVEL_TASK_ISOLATION=re
 
 ## Test
 
-`tests/regressions/known/replaced_cluster_file_is_readable_in_task.py`, an expected failure.
+`tests/regressions/executor/replaced_cluster_file_is_readable_in_task.py`, an expected failure.

@@ -36,7 +36,7 @@ the download: the outputs would still reach the readers of the importing run as 
 
 ## Test
 
-`tests/regressions/guards/reading_a_result_runs_its_owners_code.py`, `tests/integration/test_untrusted_runs.py` and
+`tests/regressions/serialization/reading_a_result_runs_its_owners_code.py`, `tests/integration/test_untrusted_runs.py` and
 `tests/unit/test_restricted_loading.py`.
 
 ## Cost

@@ -25,7 +25,7 @@ Blob IDs with the user's name in them would also hide the timing, but would chan
 
 ## Test
 
-`tests/regressions/guards/guess_of_stored_literal_is_confirmed.py` and `tests/integration/test_blob_tokens.py`.
+`tests/regressions/store/guess_of_stored_literal_is_confirmed.py` and `tests/integration/test_blob_tokens.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ own lock. A lease needs a bound on pauses, which is what fails here. The first f
 the rename. Revoking by a rename of the directory would not stop an NFS request that is resent with its file handle. A reply that
 lists only the tasks that a worker has lost would be wrong when the leader answers an older heartbeat again.
 
-**Tests.** The first case of `tests/regressions/known/superseded_execution_overwrites_file.py`,
+**Tests.** The first case of `tests/regressions/executor/superseded_execution_overwrites_file.py`,
 `replaced_execution_overwrites_file_of_its_run.py` beside it, and `tests/unit/test_atomic_files.py`. NFS was not tested.
 
 **Cost.** One heartbeat's round trip per replaced file, and another after each revocation. The task waits while its shard is

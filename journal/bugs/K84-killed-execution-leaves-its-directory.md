@@ -11,7 +11,7 @@ user's storage may hang. The directory also has its task's name, so after the lo
 once the store has confirmed that execution.
 
 **Tests.** `killed_execution_leaves_its_directory.py` and `replaced_execution_overwrites_file_of_its_run.py` in
-`tests/regressions/known`.
+`tests/regressions/executor`.
 
 **Cost.** One symbolic link per write. See [K8](K8-superseded-execution-overwrites-file.md).
 

@@ -17,7 +17,7 @@ of 17 samples. A worker accepts the same inode or an equal copy.
 first use. A modification time would refuse copies on unshared disks. Failing at `bind` would refuse loaded datasets, which still
 hold their manager.
 
-**Tests.** `tests/regressions/connectors/raster_overwritten_in_place_becomes_zeros.py` and
+**Tests.** `tests/regressions/serialization/raster_overwritten_in_place_becomes_zeros.py` and
 `tests/integration/test_dask_storage.py`.
 
 **Cost.** One listing of descriptors and 68 KiB of reads per open dataset, a `stat` per later `bind` and per open on a worker. An

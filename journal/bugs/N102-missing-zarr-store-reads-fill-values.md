@@ -13,7 +13,7 @@ and a listing require the node's metadata.
 wrapper store would change `array.store`. The first version missed the children of a consolidated group, which Zarr builds with a
 plain `StorePath`.
 
-**Tests.** `tests/regressions/connectors/from_zarr_reads_fill_values_without_mount.py` and
+**Tests.** `tests/regressions/dask_adapter/from_zarr_reads_fill_values_without_mount.py` and
 `tests/integration/test_dask_storage.py`.
 
 **Cost.** One more request per missing chunk, and per writing task. Not measured. The bytes of outputs with Zarr arrays change;

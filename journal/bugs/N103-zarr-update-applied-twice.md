@@ -16,8 +16,8 @@ A task that is fused with its write [returns that write as a graph](N415-separat
 
 **Rejected.** Checkpointing the input of the write would still let a shared ancestor, such as a mean, be recomputed from new data.
 
-**Tests.** `tests/regressions/connectors/zarr_update_applied_twice_after_worker_loss.py`, the `N103` case of
-`known/partly_fixed_recovery_differs.py`, and `tests/integration/test_dask_storage.py`.
+**Tests.** `tests/regressions/dask_adapter/zarr_update_applied_twice_after_worker_loss.py`, the `N103` case of
+`worker/partly_fixed_recovery_differs.py`, and `tests/integration/test_dask_storage.py`.
 
 **Cost.** The data that is updated in place passes through the store once. A graph with a writer is converted twice. Each array chunk from
 the user's code is one more task, and must be picklable: `map_blocks` and `to_zarr` of 256 MB took 1.0 to 1.5 s, against 1.0 s.

@@ -9,6 +9,6 @@
 **Fix.** `graph/dask_locations.py` resolves wrappers to a local path or a network protocol. A local path gets a marker. Storage
 that resolves to neither is written by the client, and `submit` refuses it.
 
-**Tests.** `tests/regressions/connectors/writers_skip_directory_marker.py` and `tests/integration/test_dask_storage.py`.
+**Tests.** `tests/regressions/dask_adapter/writers_skip_directory_marker.py` and `tests/integration/test_dask_storage.py`.
 
 **Cost.** Writes through an unlisted file system or store are serial, in the client.

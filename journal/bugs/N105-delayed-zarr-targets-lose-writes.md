@@ -11,7 +11,7 @@ at all.
 write, one at a time. With `submit`, a write of part of a chunk through a computed target is refused if the graph has another
 target, and so is a wrapper.
 
-**Tests.** `tests/regressions/connectors/zarr_regions_with_delayed_targets_lose_writes.py` and
+**Tests.** `tests/regressions/dask_adapter/zarr_regions_with_delayed_targets_lose_writes.py` and
 `tests/integration/test_dask_storage.py`.
 
 **Cost.** Such chunks pass through the store and the client, and the tasks that compute a target run in the client.

@@ -8,6 +8,6 @@
 
 **Fix.** The allow list of N104 moves the writes to the client. A writable ZIP file system also refuses to be pickled.
 
-**Tests.** `tests/regressions/connectors/parquet_in_zip_archive_loses_partitions.py` and `tests/integration/test_dask_storage.py`.
+**Tests.** `tests/regressions/dask_adapter/parquet_in_zip_archive_loses_partitions.py` and `tests/integration/test_dask_storage.py`.
 
 **Cost.** As for N104.

@@ -10,7 +10,7 @@
 executor does so after each task that is not pure.
 
 **Tests.** `test_listings_include_the_files_that_tasks_wrote`.
-`tests/regressions/connectors/stale_listing_after_workers_write_to_s3.py` passes with s3fs 2027.1.0, but CI skips it: aiobotocore
+`tests/regressions/dask_adapter/stale_listing_after_workers_write_to_s3.py` passes with s3fs 2027.1.0, but CI skips it: aiobotocore
 does not accept the pinned botocore.
 
 **Cost.** A listing is repeated after each run, and in each task. Not measured.

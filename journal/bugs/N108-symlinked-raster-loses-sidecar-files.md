@@ -8,6 +8,6 @@
 
 **Fix.** Only the parent directory is resolved.
 
-**Tests.** `tests/regressions/analyst/symlinked_raster_loses_sidecar_files.py`.
+**Tests.** `tests/regressions/serialization/symlinked_raster_loses_sidecar_files.py`.
 
 **Cost.** None. The bytes of such an output change; the frozen pickler of 0.4.0 restores the old ones.

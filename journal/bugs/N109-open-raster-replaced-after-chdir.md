@@ -9,6 +9,6 @@
 **Fix.** The search of N101 also tries the open files whose paths end with the name, and the contents decide. A rebuilt raster
 must have the client's shape and transform, which exposes other GDAL options at its `open`.
 
-**Tests.** `tests/regressions/analyst/open_raster_replaced_after_chdir.py` and `tests/integration/test_dask_storage.py`.
+**Tests.** `tests/regressions/serialization/open_raster_replaced_after_chdir.py` and `tests/integration/test_dask_storage.py`.
 
 **Cost.** One full read of a dataset whose directory the client has left. Not measured.

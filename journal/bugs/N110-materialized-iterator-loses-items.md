@@ -11,7 +11,7 @@ next. A copy is used if the same memory is yielded again and changes.
 
 **Rejected.** The first fix traversed whole items and restored each one that changed, which caused N275 and N276.
 
-**Tests.** `tests/regressions/connectors/materialized_iterator_loses_items.py` and `tests/integration/test_dask_values.py`.
+**Tests.** `tests/regressions/dask_adapter/materialized_iterator_loses_items.py` and `tests/integration/test_dask_values.py`.
 
 **Cost.** A shallow copy of each item of a lazy partition that leaves its task, and a copy of its buffers. Not measured.
 

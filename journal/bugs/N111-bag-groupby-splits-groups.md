@@ -10,6 +10,6 @@ order.
 **Fix.** Both shuffles route by a converted key: the name of a script's class or function, the class name of an object that hashes
 by identity, and the sorted tokens of a frozenset. Other keys keep Dask's partition.
 
-**Tests.** `tests/regressions/connectors/bag_groupby_splits_groups.py` and `tests/integration/test_dask_values.py`.
+**Tests.** `tests/regressions/dask_adapter/bag_groupby_splits_groups.py` and `tests/integration/test_dask_values.py`.
 
 **Cost.** One Python call per item. All instances of a class that hashes by identity go to one partition. Not measured.

@@ -12,7 +12,7 @@ submission removes its markers.
 
 **Rejected.** Skipping the appends of every repeat would lose them if the first client was killed while it waited for the run.
 
-**Tests.** `tests/regressions/connectors/keyed_repeat_appends_rows_twice.py` and `tests/integration/test_dask_values.py`.
+**Tests.** `tests/regressions/dask_adapter/keyed_repeat_appends_rows_twice.py` and `tests/integration/test_dask_values.py`.
 
 **Cost.** Two more submissions and tombstones per keyed append.
 

@@ -10,6 +10,6 @@
 cannot be sent. A class that cannot be subclassed, such as pydantic's `ValidationError`, is raised itself, with the run's report
 as a note.
 
-**Tests.** `tests/regressions/connectors/dask_failure_loses_exception_type.py` and `tests/integration/test_dask_values.py`.
+**Tests.** `tests/regressions/dask_adapter/dask_failure_loses_exception_type.py` and `tests/integration/test_dask_values.py`.
 
 **Cost.** A failure's parts are pickled once more. An exception that cannot be subclassed is no longer a `RunFailedError`.

@@ -8,6 +8,6 @@
 
 **Fix.** It also counts every stored output in the run's task list.
 
-**Tests.** `tests/regressions/connectors/checkpointed_get_runs_exceed_retention.py`.
+**Tests.** `tests/regressions/dask_adapter/checkpointed_get_runs_exceed_retention.py`.
 
 **Cost.** One listing of the tasks after each unnamed `compute`. Not measured.

@@ -6,8 +6,8 @@
 
 **Cause.** Only the hidden `save_output` task had the stored copy, and the next comparison did not match that task.
 
-**Fix.** The client marks the copied task as a checkpoint, so its restore is stored ([N143](bug-N143-added-checkpoint-is-not-
-stored.md)). `save_output` stays, since a run's outputs must be durable when they commit.
+**Fix.** The client marks the copied task as a checkpoint, so its restore is stored ([N143](N143-added-checkpoint-is-not-stored.md)).
+`save_output` stays, since a run's outputs must be durable when they commit.
 
 **Tests.** `unchanged_script_recomputes_reused_run_output.py`.
 

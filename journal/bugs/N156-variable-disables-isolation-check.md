@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/run_variable_disables_isolation_check.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/executor/run_variable_disables_isolation_check.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/package_data_ships_cluster_file.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/serialization/package_data_ships_cluster_file.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/async_client_global_stores_secret.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/serialization/async_client_global_stores_secret.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

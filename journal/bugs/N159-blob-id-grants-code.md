@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/blob_id_of_shared_run_grants_code.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/store/blob_id_of_shared_run_grants_code.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

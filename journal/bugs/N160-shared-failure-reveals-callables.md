@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/shared_dask_failure_reveals_callable_state.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/dask_adapter/shared_dask_failure_reveals_callable_state.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/fsspec_variables_store_credentials.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/serialization/fsspec_variables_store_credentials.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

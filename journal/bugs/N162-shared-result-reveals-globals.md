@@ -24,7 +24,7 @@ the reader's methods would have lacked their globals anyway.
 
 ## Test
 
-`tests/regressions/guards/shared_result_reveals_method_globals.py`, and `test_globals_in_an_output_are_not_shared`.
+`tests/regressions/serialization/shared_result_reveals_method_globals.py`, and `test_globals_in_an_output_are_not_shared`.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/recreated_replica_directory_is_visible.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/executor/recreated_replica_directory_is_visible.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

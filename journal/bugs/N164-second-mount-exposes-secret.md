@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/second_mount_exposes_cluster_secret.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/executor/second_mount_exposes_cluster_secret.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 
@@ -34,7 +34,7 @@ An overlay or a network mount of the same files has another device, and is not f
 ## Given up
 
 A mount that is made while the nodes run reaches the executors that already exist, if the host's mounts are shared.
-`tests/regressions/known/later_mount_exposes_cluster_file.py` shows it, as an expected failure.
+`tests/regressions/executor/later_mount_exposes_cluster_file.py` shows it, as an expected failure.
 
 Built: private instead of slave propagation in the executors' namespace. The script passed. But the kernel propagates all mounts or
 none: a client's next task listed a newly mounted data directory as empty, without an error. By mount_namespaces(7), a volume that

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/root_task_reads_node_environment.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/executor/root_task_reads_node_environment.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/task_warning_reaches_terminal_unescaped.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/client/task_warning_reaches_terminal_unescaped.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

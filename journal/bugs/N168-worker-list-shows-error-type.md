@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/worker_list_shows_private_error_type.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/store/worker_list_shows_private_error_type.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, with `tests/regressions/guards/landlock_below_tmpdir_fails_user_tasks.py` on 0.4.0. A model wrote the fix.
+A model tester, with `tests/regressions/executor/landlock_below_tmpdir_fails_user_tasks.py` on 0.4.0. A model wrote the fix.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 **Fix.** `compute` writes to every target other than a shared Zarr array in the client. A submitted write also compares the
 containers that the target's methods name, and fails if one has changed.
 
-**Tests.** `tests/regressions/client/dask_store_target_writes_to_global.py` and `tests/integration/test_dask_storage.py`.
+**Tests.** `tests/regressions/dask_adapter/dask_store_target_writes_to_global.py` and `tests/integration/test_dask_storage.py`.
 
 **Cost.** Writes to a user's own target class are serial with `compute`, also with `lock=False`. `submit` still runs them on
 workers.

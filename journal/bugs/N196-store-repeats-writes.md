@@ -9,6 +9,6 @@ again with the writes in the client.
 
 **Fix.** The fix of N195 decides before any write, so the second run is deleted.
 
-**Tests.** `tests/regressions/client/dask_store_repeats_writes.py`.
+**Tests.** `tests/regressions/dask_adapter/dask_store_repeats_writes.py`.
 
 **Cost.** As for N195.

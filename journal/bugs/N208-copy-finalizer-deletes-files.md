@@ -14,7 +14,7 @@ the load. A `weakref.finalize` with an existing path is detached when its object
 **Rejected.** Suppressing `__del__` loses the rows of a writer that flushes there. Protecting only the paths in the object's
 attributes misses computed ones. A weak reference alone cannot identify the copy, since the collector clears it before `__del__`.
 
-**Tests.** `tests/regressions/state/copy_finalizer_deletes_files.py` and `tests/integration/test_finalizers.py`.
+**Tests.** `tests/regressions/serialization/copy_finalizer_deletes_files.py` and `tests/integration/test_finalizers.py`.
 
 **Cost.** Nothing removes a returned object's files implicitly, so the user calls its `cleanup`. A `__del__` that does not catch the
 error stops at its first deletion. A process that has loaded such an object keeps an audit hook: a submission of 100,000 dataclass

@@ -9,7 +9,7 @@
 **Fix.** The client sends the shape, transform, nodata values, scales and offsets. The worker tries five options that change them,
 and fails if none gives the client's.
 
-**Tests.** `tests/regressions/analyst/raster_reopened_without_its_options.py`.
+**Tests.** `tests/regressions/serialization/raster_reopened_without_its_options.py`.
 
 **Cost.** Up to five more opens of such a dataset.
 

@@ -9,7 +9,7 @@
 **Fix.** If a task with a user's function follows a write, `graph/dask_barriers.py` puts the removal between them, and checkpoints
 the writes.
 
-**Tests.** `tests/regressions/analyst/dask_marker_is_visible_to_successors.py`.
+**Tests.** `tests/regressions/dask_adapter/dask_marker_is_visible_to_successors.py`.
 
 **Cost.** Such a task waits for all writes to its directory, and each write gets a small successor.
 

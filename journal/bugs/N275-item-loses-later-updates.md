@@ -8,7 +8,7 @@
 
 **Fix.** A copy is used only if the same memory is yielded again, or if a container has been emptied.
 
-**Tests.** `tests/regressions/connectors/generator_item_loses_later_updates.py`.
+**Tests.** `tests/regressions/dask_adapter/generator_item_loses_later_updates.py`.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Only an item, the members of its tuples and the buffers directly in them are recorded.
 
-**Tests.** `tests/regressions/connectors/generator_of_linked_records_hangs.py`.
+**Tests.** `tests/regressions/dask_adapter/generator_of_linked_records_hangs.py`.
 
 **Cost.** A reused object that is nested deeper is no longer copied.

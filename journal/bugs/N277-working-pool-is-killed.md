@@ -8,6 +8,6 @@
 
 **Fix.** A fork with a child is not deadlocked, and the executor must have loaded Polars or OpenMP.
 
-**Tests.** `tests/regressions/connectors/working_pool_is_killed_as_deadlock.py`.
+**Tests.** `tests/regressions/worker/working_pool_is_killed_as_deadlock.py`.
 
 **Cost.** A fork's hang on another library's pool is not detected.

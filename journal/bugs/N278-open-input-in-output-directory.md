@@ -8,6 +8,6 @@
 
 **Fix.** Such a call stays in its chain, and the input of the write is checkpointed instead.
 
-**Tests.** `tests/regressions/connectors/open_input_in_output_directory_fails.py`.
+**Tests.** `tests/regressions/dask_adapter/open_input_in_output_directory_fails.py`.
 
 **Cost.** This fix caused N286, whose fix completes it.

@@ -8,6 +8,6 @@
 
 **Fix.** It finds both. After a read by path or group, the data that reaches a write is checkpointed.
 
-**Tests.** `tests/regressions/connectors/indirect_zarr_update_applied_twice.py`.
+**Tests.** `tests/regressions/dask_adapter/indirect_zarr_update_applied_twice.py`.
 
 **Cost.** As for N103.

@@ -8,6 +8,6 @@
 
 **Fix.** The barrier waits only for the writes of workers.
 
-**Tests.** `tests/regressions/connectors/partial_write_moves_successors_to_client.py`.
+**Tests.** `tests/regressions/dask_adapter/partial_write_moves_successors_to_client.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The flush ignores `ValueError`. Errors of the storage still fail the task.
 
-**Tests.** `tests/regressions/connectors/abandoned_writer_fails_task.py`.
+**Tests.** `tests/regressions/executor/abandoned_writer_fails_task.py`.
 
 **Cost.** None.

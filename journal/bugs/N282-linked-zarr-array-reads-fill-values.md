@@ -8,6 +8,6 @@
 
 **Fix.** Only the node's own metadata counts.
 
-**Tests.** `tests/regressions/connectors/linked_zarr_array_reads_fill_values.py`.
+**Tests.** `tests/regressions/dask_adapter/linked_zarr_array_reads_fill_values.py`.
 
 **Cost.** A missing chunk fails in a store that has only consolidated metadata.

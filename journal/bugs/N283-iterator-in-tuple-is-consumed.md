@@ -8,7 +8,7 @@
 
 **Fix.** In a tuple, only generators, groups of `groupby` and CSV readers are read, each once.
 
-**Tests.** `tests/regressions/connectors/iterator_in_tuple_is_consumed.py`.
+**Tests.** `tests/regressions/dask_adapter/iterator_in_tuple_is_consumed.py`.
 
 **Cost.** None.
 

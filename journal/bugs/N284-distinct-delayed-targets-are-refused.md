@@ -9,7 +9,7 @@
 **Fix.** One task takes all targets of the graph, and compares their writes as the client does for known arrays
 (`graph/dask_targets.py`). Each write to a computed target waits for it, so a real overlap now fails before those writes.
 
-**Tests.** `tests/regressions/connectors/distinct_delayed_targets_are_refused.py` and `test_submitted_write_refuses_what_it_would_lose`.
+**Tests.** `tests/regressions/dask_adapter/distinct_delayed_targets_are_refused.py` and `test_submitted_write_refuses_what_it_would_lose`.
 
 **Cost.** One more task, whose arguments have the index of each write. Not measured.
 

@@ -8,7 +8,7 @@
 
 **Fix.** None. The result is right, and those losses were worse. `submit` still writes on workers.
 
-**Tests.** `tests/regressions/connectors/own_store_target_runs_in_client.py`, an expected failure.
+**Tests.** `tests/regressions/dask_adapter/own_store_target_runs_in_client.py`, an expected failure.
 
 ## Given up
 

@@ -10,7 +10,7 @@ groups above it, which left two forms of N279 open.
 **Fix.** Every value that derives from a read by path or group, and that leaves its task anyway, is checkpointed. The groups above
 a target count as written.
 
-**Tests.** `tests/regressions/connectors/parquet_update_rereads_written_files.py`.
+**Tests.** `tests/regressions/dask_adapter/parquet_update_rereads_written_files.py`.
 
 **Cost.** All intermediate outputs of such an update pass through the store. Not measured.
 

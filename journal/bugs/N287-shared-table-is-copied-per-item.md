@@ -8,6 +8,6 @@
 
 **Fix.** In a tuple, only buffers are recorded.
 
-**Tests.** `tests/regressions/connectors/generator_with_shared_table_is_quadratic.py`.
+**Tests.** `tests/regressions/dask_adapter/generator_with_shared_table_is_quadratic.py`.
 
 **Cost.** A list or dict that is refilled inside a yielded tuple arrives in its last state, as in 0.4.0.

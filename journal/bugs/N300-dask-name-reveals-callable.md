@@ -20,7 +20,7 @@ has a secret and no parenthesis is not covered.
 
 ## Test
 
-`tests/regressions/guards/shared_dask_task_name_reveals_password.py`, which failed before the fix.
+`tests/regressions/dask_adapter/shared_dask_task_name_reveals_password.py`, which failed before the fix.
 
 ## Cost
 

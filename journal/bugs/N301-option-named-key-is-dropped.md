@@ -19,7 +19,7 @@ one of those.
 
 ## Test
 
-`tests/regressions/guards/dask_option_named_key_is_dropped.py`, which failed before the fix.
+`tests/regressions/dask_adapter/dask_option_named_key_is_dropped.py`, which failed before the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ That of [N301](N301-option-named-key-is-dropped.md), which compares whole values
 
 ## Test
 
-`tests/regressions/guards/credential_list_in_variable_is_stored.py`, which failed before the fix.
+`tests/regressions/serialization/credential_list_in_variable_is_stored.py`, which failed before the fix.
 
 ## Cost
 

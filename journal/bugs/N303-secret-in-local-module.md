@@ -18,7 +18,7 @@ The search decompresses both.
 
 ## Test
 
-`tests/regressions/guards/secret_in_local_module_is_not_refused.py`, which failed before the fix.
+`tests/regressions/serialization/secret_in_local_module_is_not_refused.py`, which failed before the fix.
 
 ## Cost
 

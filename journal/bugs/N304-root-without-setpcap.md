@@ -19,7 +19,7 @@ them.
 
 ## Test
 
-`tests/regressions/guards/root_without_setpcap_does_not_start.py`, which failed before the fix.
+`tests/regressions/executor/root_without_setpcap_does_not_start.py`, which failed before the fix.
 
 ## Cost
 

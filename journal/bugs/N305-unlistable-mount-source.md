@@ -19,7 +19,7 @@ Such a directory gets no rules, so everything below it is denied. Leaving the se
 
 ## Test
 
-`tests/regressions/guards/unlistable_mount_source_stops_nodes.py`, which failed before the fix.
+`tests/regressions/executor/unlistable_mount_source_stops_nodes.py`, which failed before the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A model tester who tried this release's security fixes. A model wrote the fix.
 
 ## Test
 
-`tests/regressions/guards/landlock_tmpdir_breaks_unix_sockets.py`, which failed before the fix.
+`tests/regressions/executor/landlock_tmpdir_breaks_unix_sockets.py`, which failed before the fix.
 
 ## Cost
 

@@ -19,7 +19,7 @@ The replica clears it once it listens.
 
 ## Test
 
-`tests/regressions/guards/other_server_shares_replica_port.py`, which failed before the fix.
+`tests/regressions/store/other_server_shares_replica_port.py`, which failed before the fix.
 
 ## Cost
 

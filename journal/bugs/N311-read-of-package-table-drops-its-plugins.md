@@ -33,4 +33,4 @@ the same import stays for later tasks.
 
 ## Test
 
-`tests/regressions/client/read_of_package_table_drops_its_plugins.py`.
+`tests/regressions/serialization/read_of_package_table_drops_its_plugins.py`.

@@ -26,4 +26,4 @@ One temporary allocation for such a tensor. Not measured.
 
 ## Test
 
-`tests/regressions/client/torch_stale_gradient_fails_load.py`.
+`tests/regressions/serialization/torch_stale_gradient_fails_load.py`.

@@ -27,4 +27,4 @@ has registered before. Not measured.
 
 ## Test
 
-`tests/regressions/client/torch_removed_hook_still_runs.py`.
+`tests/regressions/serialization/torch_removed_hook_still_runs.py`.

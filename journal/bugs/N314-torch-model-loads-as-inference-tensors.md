@@ -26,4 +26,4 @@ Two method calls per task, and one more read of the modes if PyTorch is loaded. 
 
 ## Test
 
-`tests/regressions/client/torch_model_loads_as_inference_tensors.py`, and `partly_fixed_state_of_tensor_views.py`.
+`tests/regressions/serialization/torch_model_loads_as_inference_tensors.py`, and `partly_fixed_state_of_tensor_views.py`.

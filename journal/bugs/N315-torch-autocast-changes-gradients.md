@@ -25,4 +25,4 @@ None. Weights are cast once per task again.
 
 ## Test
 
-`tests/regressions/client/torch_autocast_changes_gradients.py`.
+`tests/regressions/serialization/torch_autocast_changes_gradients.py`.

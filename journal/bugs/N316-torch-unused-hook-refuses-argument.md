@@ -25,4 +25,4 @@ Each hook is pickled twice, without its tensors. Not measured.
 
 ## Test
 
-`tests/regressions/client/torch_unused_hook_refuses_argument.py`, and `partly_fixed_state_of_tensor_views.py`.
+`tests/regressions/serialization/torch_unused_hook_refuses_argument.py`, and `partly_fixed_state_of_tensor_views.py`.

@@ -23,4 +23,4 @@ One read of PyTorch's mode stack per `bind`. Not measured.
 
 ## Test
 
-`tests/regressions/client/torch_device_context_is_dropped.py`, and `partly_fixed_state_of_tensor_views.py`.
+`tests/regressions/serialization/torch_device_context_is_dropped.py`, and `partly_fixed_state_of_tensor_views.py`.

@@ -35,4 +35,4 @@ the same import stays for later tasks.
 
 ## Test
 
-`tests/regressions/client/imported_package_table_loses_entries.py`.
+`tests/regressions/serialization/imported_package_table_loses_entries.py`.

@@ -26,4 +26,4 @@ One lookup per unlisted configuration call. It may call a module's `__getattr__`
 
 ## Test
 
-`tests/regressions/client/failed_prompt_statement_refuses_submit.py`.
+`tests/regressions/serialization/failed_prompt_statement_refuses_submit.py`.

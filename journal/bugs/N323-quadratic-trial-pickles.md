@@ -19,7 +19,7 @@ because an attribute can change or its `id` be reused.
 
 ## Test
 
-`tests/regressions/client/counter_subclass_with_attribute_is_quadratic.py`.
+`tests/regressions/serialization/counter_subclass_with_attribute_is_quadratic.py`.
 
 ## Cost
 

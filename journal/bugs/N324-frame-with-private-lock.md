@@ -18,7 +18,7 @@ An underscored attribute that cannot be pickled is omitted, as pandas does. The 
 
 ## Test
 
-`tests/regressions/client/frame_with_private_attribute_is_refused.py`.
+`tests/regressions/serialization/frame_with_private_attribute_is_refused.py`.
 
 ## Cost
 

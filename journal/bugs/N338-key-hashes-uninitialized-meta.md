@@ -19,7 +19,7 @@ The placeholder gets a `meta` of zeros. A key that 0.4.0 stored with other bytes
 
 ## Test
 
-`tests/regressions/client/key_hashes_uninitialized_dask_meta.py`.
+`tests/regressions/dask_adapter/key_hashes_uninitialized_dask_meta.py`.
 
 ## Cost
 

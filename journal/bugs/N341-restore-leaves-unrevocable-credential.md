@@ -22,7 +22,7 @@ new record: after a restart, most replicas may not yet have applied the record o
 
 ## Test
 
-`tests/regressions/operator/restore_leaves_unrevocable_credential.py`, and `test_issued_credential_works_until_it_is_revoked`.
+`tests/regressions/cluster/restore_leaves_unrevocable_credential.py`, and `test_issued_credential_works_until_it_is_revoked`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ effects would have left others of the kind.
 
 ## Test
 
-`tests/regressions/operator/upgrade_fails_run_with_dataset.py`.
+`tests/regressions/serialization/upgrade_fails_run_with_dataset.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ That hasher skips them. A keyed `Bag.groupby` was refused too, because the fix o
 
 ## Test
 
-`tests/regressions/operator/upgrade_refuses_key_with_crs.py`.
+`tests/regressions/serialization/upgrade_refuses_key_with_crs.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ repeated after an outage. In a repetition, a shard that refuses the credential c
 
 ## Test
 
-`tests/regressions/operator/own_revocation_skips_other_shards.py`.
+`tests/regressions/cluster/own_revocation_skips_other_shards.py`.
 
 ## Cost
 

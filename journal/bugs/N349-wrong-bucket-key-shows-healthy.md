@@ -20,7 +20,7 @@ refuses only writes, still stops no replica.
 
 ## Test
 
-`tests/regressions/operator/wrong_bucket_key_shows_healthy.py`.
+`tests/regressions/store/wrong_bucket_key_shows_healthy.py`.
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** `fill_buffer` is as in 0.4.0 again. New graphs call `fill_bag_buffer`.
 
-**Tests.** `tests/regressions/operator/upgrade_splits_bag_groups.py`.
+**Tests.** `tests/regressions/dask_adapter/upgrade_splits_bag_groups.py`.
 
 **Cost.** None. An unfinished run of 0.4.0 keeps that release's routing, also where it is wrong.

@@ -20,7 +20,7 @@ outputs.
 
 ## Test
 
-`tests/regressions/links/intermediates_fill_smaller_follower_disks.py`.
+`tests/regressions/store/intermediates_fill_smaller_follower_disks.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A worker's unfinished uploads to a shard count against its allowance there.
 
 ## Test
 
-`tests/regressions/links/queued_intermediates_fill_store.py`.
+`tests/regressions/store/queued_intermediates_fill_store.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ derives from it is reused.
 
 ## Test
 
-`tests/regressions/links/reuse_of_unverified_output_fails.py`.
+`tests/regressions/client/reuse_of_unverified_output_fails.py`.
 
 ## Cost
 

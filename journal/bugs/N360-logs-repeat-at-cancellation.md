@@ -18,7 +18,7 @@ The page of a finished run has no running logs.
 
 ## Test
 
-`tests/regressions/links/iter_logs_repeats_line_at_cancellation.py`.
+`tests/regressions/client/iter_logs_repeats_line_at_cancellation.py`.
 
 ## Cost
 

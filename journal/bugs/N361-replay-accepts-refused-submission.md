@@ -26,7 +26,7 @@ state of a run and for a key, already read the unwritten changes.
 
 ## Test
 
-`tests/regressions/links/restart_replays_refused_submission.py`. `tests/unit/test_history_rollback.py` now compares the lookups
+`tests/regressions/client/restart_replays_refused_submission.py`. `tests/unit/test_history_rollback.py` now compares the lookups
 both before and after a write.
 
 ## Cost

@@ -18,7 +18,7 @@ Closing the log file discards what the disk refuses.
 
 ## Test
 
-`tests/regressions/links/full_log_disk_prevents_restart.py`.
+`tests/regressions/store/full_log_disk_prevents_restart.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It marks them by the same rule as a commit.
 
 ## Test
 
-`tests/regressions/links/retry_keeps_temporary_outputs.py`.
+`tests/regressions/store/retry_keeps_temporary_outputs.py`.
 
 ## Cost
 

@@ -35,7 +35,7 @@ the reader's task could open the owner's path. The value of `result()` can be pa
 
 ## Test
 
-`tests/regressions/guards/shared_loaded_dataset_is_refused.py`, `test_only_a_loaded_dataset_loses_its_file_handle` and its neighbors, and
+`tests/regressions/serialization/shared_loaded_dataset_is_refused.py`, `test_only_a_loaded_dataset_loses_its_file_handle` and its neighbors, and
 `test_file_handle_of_a_loaded_dataset_reaches_no_task`.
 
 ## Cost

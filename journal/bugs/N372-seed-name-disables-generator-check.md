@@ -19,7 +19,7 @@ under N92: a Dask array keeps its generators, and must give the same numbers in 
 
 ## Test
 
-`tests/regressions/guards/unrelated_seed_name_disables_generator_check.py`.
+`tests/regressions/serialization/unrelated_seed_name_disables_generator_check.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ shares it.
 
 ## Test
 
-`tests/regressions/guards/keys_of_another_output_refuse_generator.py`.
+`tests/regressions/serialization/keys_of_another_output_refuse_generator.py`.
 
 ## Cost
 

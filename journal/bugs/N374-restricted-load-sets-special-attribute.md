@@ -18,7 +18,7 @@ A state that has `items` and is no dict is refused.
 
 ## Test
 
-`tests/regressions/guards/restricted_load_sets_special_attribute.py`.
+`tests/regressions/serialization/restricted_load_sets_special_attribute.py`.
 
 ## Cost
 

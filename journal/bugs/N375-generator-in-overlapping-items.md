@@ -18,7 +18,7 @@ It counts keys. Slices and arrays of objects stay open under N93.
 
 ## Test
 
-`tests/regressions/guards/generator_in_overlapping_items_is_not_refused.py`.
+`tests/regressions/serialization/generator_in_overlapping_items_is_not_refused.py`.
 
 ## Cost
 

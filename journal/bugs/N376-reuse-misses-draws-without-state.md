@@ -30,7 +30,7 @@ The other rule is to count every task as random. Then a program with a new seed 
 
 ## Test
 
-`tests/regressions/guards/reuse_misses_draws_that_leave_no_state.py`. Its case `restored_state` is an expected failure.
+`tests/regressions/client/reuse_misses_draws_that_leave_no_state.py`. Its case `restored_state` is an expected failure.
 
 ## Cost
 

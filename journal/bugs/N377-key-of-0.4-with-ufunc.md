@@ -22,7 +22,7 @@ each number that an earlier release can have had for those items. A graph withou
 
 ## Test
 
-`tests/regressions/operator/upgrade_refuses_key_with_ufunc.py`. `test_earlier_fingerprint_counts_repeated_items_as_its_release` has digests of
+`tests/regressions/serialization/upgrade_refuses_key_with_ufunc.py`. `test_earlier_fingerprint_counts_repeated_items_as_its_release` has digests of
 0.3.0 and 0.4.0.
 
 ## Cost

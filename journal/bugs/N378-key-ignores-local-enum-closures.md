@@ -18,7 +18,7 @@ It has the user's methods of an enum, the metaclass, and each attribute that is 
 
 ## Test
 
-`tests/regressions/guards/key_ignores_closures_of_local_enum.py`.
+`tests/regressions/serialization/key_ignores_closures_of_local_enum.py`.
 
 ## Cost
 

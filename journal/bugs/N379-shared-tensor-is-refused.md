@@ -19,7 +19,7 @@ Caravel's own `refuse_gradient`. It builds a sparse tensor with `check_invariant
 
 ## Test
 
-`tests/regressions/guards/shared_tensor_is_refused.py`, `build_torch_values` and `test_tensor_gets_no_hook_or_invalid_index`.
+`tests/regressions/serialization/shared_tensor_is_refused.py`, `build_torch_values` and `test_tensor_gets_no_hook_or_invalid_index`.
 
 ## Cost
 

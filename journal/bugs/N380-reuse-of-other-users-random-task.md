@@ -18,7 +18,7 @@ For such a reader the output counts as unverified, so nothing that derives from 
 
 ## Test
 
-`tests/regressions/guards/reuse_of_other_users_random_task_fails.py`.
+`tests/regressions/client/reuse_of_other_users_random_task_fails.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ that writes. Any other runs, as in 0.4.0.
 
 ## Test
 
-`tests/regressions/state/detached_finalizer_loses_rows.py`.
+`tests/regressions/serialization/detached_finalizer_loses_rows.py`.
 
 ## Cost
 

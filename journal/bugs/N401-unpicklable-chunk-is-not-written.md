@@ -23,7 +23,7 @@ A partition is fused with its write to a file again, and leaves its task only if
 
 ## Test
 
-`tests/regressions/state/unpicklable_chunk_is_not_written.py`.
+`tests/regressions/dask_adapter/unpicklable_chunk_is_not_written.py`.
 
 ## Cost
 

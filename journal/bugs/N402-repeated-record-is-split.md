@@ -19,7 +19,7 @@ in 0.4.0.
 
 ## Test
 
-`tests/regressions/state/repeated_record_is_split.py`.
+`tests/regressions/dask_adapter/repeated_record_is_split.py`.
 
 ## Cost
 

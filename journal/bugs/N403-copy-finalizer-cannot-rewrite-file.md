@@ -18,7 +18,7 @@ The hook lets a finalizer run if the user's code in it names anything that write
 
 ## Test
 
-`tests/regressions/state/copy_finalizer_cannot_rewrite_file.py`.
+`tests/regressions/serialization/copy_finalizer_cannot_rewrite_file.py`.
 
 ## Cost
 

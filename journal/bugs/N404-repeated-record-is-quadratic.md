@@ -19,7 +19,7 @@ are the same objects is unchanged.
 
 ## Test
 
-`tests/regressions/state/repeated_record_is_quadratic.py`.
+`tests/regressions/dask_adapter/repeated_record_is_quadratic.py`.
 
 ## Cost
 

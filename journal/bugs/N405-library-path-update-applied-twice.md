@@ -19,7 +19,7 @@ N103.
 
 ## Test
 
-`tests/regressions/state/library_path_update_applied_twice.py`.
+`tests/regressions/dask_adapter/library_path_update_applied_twice.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The fingerprint hashes only the steps and their inputs.
 
 ## Test
 
-`tests/regressions/state/keyed_dask_write_raises_type_error.py`.
+`tests/regressions/dask_adapter/keyed_dask_write_raises_type_error.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ That of N406.
 
 ## Test
 
-`tests/regressions/state/key_refuses_repeat_after_files_exist.py`.
+`tests/regressions/dask_adapter/key_refuses_repeat_after_files_exist.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ An earlier attempt separated every such write. This script then passed, but the 
 
 ## Test
 
-`tests/regressions/state/seeded_write_differs_when_files_exist.py`.
+`tests/regressions/dask_adapter/seeded_write_differs_when_files_exist.py`.
 
 ## Given up
 

@@ -18,7 +18,7 @@ A new key has the options of the task that it came from.
 
 ## Test
 
-`tests/regressions/state/separated_chunk_loses_annotations.py`.
+`tests/regressions/dask_adapter/separated_chunk_loses_annotations.py`.
 
 ## Cost
 

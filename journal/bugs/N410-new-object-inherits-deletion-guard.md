@@ -18,7 +18,7 @@ Such an object is identified by its `id` and by the path objects that it holds. 
 
 ## Test
 
-`tests/regressions/state/new_object_inherits_deletion_guard.py`.
+`tests/regressions/serialization/new_object_inherits_deletion_guard.py`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ rejected without a trial: a later `chmod` of the backup would then give the wron
 
 ## Test
 
-`tests/regressions/state/similar_names_read_whole_dataset.py`.
+`tests/regressions/dask_adapter/similar_names_read_whole_dataset.py`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ Waiting for all other commits before the confirmation made the confirmations seq
 
 ## Test
 
-`tests/regressions/state/many_writers_of_one_file_are_slow.py` and `tests/unit/test_atomic_files.py`, which count confirmations.
+`tests/regressions/dask_adapter/many_writers_of_one_file_are_slow.py` and `tests/unit/test_atomic_files.py`, which count confirmations.
 
 ## Cost
 

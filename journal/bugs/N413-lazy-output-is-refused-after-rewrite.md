@@ -26,7 +26,7 @@ N101. The reader sees the same thing in both programs, a new file at the old pat
 
 ## Test
 
-`tests/regressions/state/lazy_output_is_refused_after_rewrite.py` checks the message, and that the remedy gives the direct call's result.
+`tests/regressions/dask_adapter/lazy_output_is_refused_after_rewrite.py` checks the message, and that the remedy gives the direct call's result.
 Its case `result`, which omits the remedy, is an expected failure.
 
 ## Cost

@@ -19,7 +19,7 @@ The first conversion stops at the first write. An array is located once per comp
 
 ## Test
 
-`tests/regressions/state/large_write_is_slow_to_submit.py` counts the conversions and the resolutions.
+`tests/regressions/dask_adapter/large_write_is_slow_to_submit.py` counts the conversions and the resolutions.
 
 ## Cost
 

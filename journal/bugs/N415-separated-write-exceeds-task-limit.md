@@ -30,7 +30,7 @@ raises `GraphTooLargeError` before its write.
 
 ## Test
 
-`tests/regressions/state/separated_write_exceeds_task_limit.py` and `tests/integration/test_dask_fused_writes.py`. They lower the limit;
+`tests/regressions/dask_adapter/separated_write_exceeds_task_limit.py` and `tests/integration/test_dask_fused_writes.py`. They lower the limit;
 no run of 250,000 tasks was tried.
 
 ## Cost

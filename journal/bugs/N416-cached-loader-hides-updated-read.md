@@ -23,7 +23,7 @@ A cache that a setup function, or a task that precedes no write, has filled is n
 
 ## Test
 
-`tests/regressions/state/cached_loader_hides_updated_read.py`, which also checks that a later run without such a read has no checkpoints.
+`tests/regressions/executor/cached_loader_hides_updated_read.py`, which also checks that a later run without such a read has no checkpoints.
 
 ## Cost
 

@@ -19,7 +19,7 @@ threads was rejected, because an output's bytes would depend on it.
 
 ## Test
 
-`tests/regressions/values/locked_state_copy_is_replaced.py`.
+`tests/regressions/serialization/locked_state_copy_is_replaced.py`.
 
 ## Cost
 

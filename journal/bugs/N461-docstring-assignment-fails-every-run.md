@@ -18,7 +18,7 @@ An immutable class is skipped, since nothing can have patched it.
 
 ## Test
 
-`tests/regressions/values/docstring_assignment_fails_every_run.py`.
+`tests/regressions/serialization/docstring_assignment_fails_every_run.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The trial refuses it too, so the attribute is omitted, as in 0.4.0.
 
 ## Test
 
-`tests/regressions/values/path_with_open_file_is_refused.py`.
+`tests/regressions/serialization/path_with_open_file_is_refused.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It stays attached only if the factory is a class or None.
 
 ## Test
 
-`tests/regressions/values/defaultdict_items_send_the_factory.py`.
+`tests/regressions/serialization/defaultdict_items_send_the_factory.py`.
 
 ## Cost
 

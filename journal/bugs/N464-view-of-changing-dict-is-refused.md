@@ -9,6 +9,6 @@
 **Fix.** After that error, `retry_with_detached_views` pickles the argument or the function's state once more, with cloudpickle's copies of views.
 A view stays attached if the same pickle holds its plain dict. Detaching views whenever another thread exists would have reopened the silent bug in every notebook.
 
-**Tests.** `tests/regressions/values/view_of_changing_dict_is_refused.py`.
+**Tests.** `tests/regressions/serialization/view_of_changing_dict_is_refused.py`.
 
 **Cost.** A second pickle after the error; not measured. In that pickle, views of other mappings can be separate copies too, as in 0.4.0.

@@ -18,7 +18,7 @@ A large dict or list is copied in one native call before its columns are encoded
 
 ## Test
 
-`tests/regressions/values/changing_dict_pairs_keys_with_other_values.py`.
+`tests/regressions/serialization/changing_dict_pairs_keys_with_other_values.py`.
 
 ## Cost
 

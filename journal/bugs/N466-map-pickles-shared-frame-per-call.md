@@ -9,7 +9,7 @@
 **Fix.** The joint snapshot reuses the snapshots of its parts that the same `bind` has verified. An argument's arrays omit the blocks that
 pandas copies before a write. A frame that wraps another argument's array is still read-only.
 
-**Tests.** `tests/regressions/values/map_over_groups_pickles_shared_frame.py`, and `writes_to_a_frame_and_its_slice_with_list_cells` in
+**Tests.** `tests/regressions/serialization/map_over_groups_pickles_shared_frame.py`, and `writes_to_a_frame_and_its_slice_with_list_cells` in
 `tests/programs/value_fidelity.txt`. The script now counts function calls instead of CPU time, with the same ratio. That count omits the work inside native calls.
 
 **Cost.** One pass over the blocks of an argument's frames; not measured.

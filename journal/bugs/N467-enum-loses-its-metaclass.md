@@ -9,6 +9,6 @@
 **Fix.** The pickle has the metaclass if it differs from that of the last base. The load creates and fills the class through the library's
 metaclass, so the user's `__new__` and `__setattr__` do not run again. Members are read from `_member_map_`, and not through the user's `__getitem__`.
 
-**Tests.** `tests/regressions/values/enum_loses_its_metaclass.py`, and `enums_with_metaclasses` in `tests/programs/value_fidelity.txt`.
+**Tests.** `tests/regressions/serialization/enum_loses_its_metaclass.py`, and `enums_with_metaclasses` in `tests/programs/value_fidelity.txt`.
 
 **Cost.** An output with such an enum has new bytes, and `create_enum` has a new last parameter with a default. The time was not measured.

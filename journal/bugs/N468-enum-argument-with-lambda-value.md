@@ -8,6 +8,6 @@
 
 **Fix.** Such a member is pickled by its name, as is one whose metaclass has its own `__call__` (`needs_lookup_by_name`). Other members keep their bytes.
 
-**Tests.** `tests/regressions/values/enum_argument_with_lambda_value.py`, and `enum_values_that_differ_from_their_copies` in `tests/programs/value_fidelity.txt`.
+**Tests.** `tests/regressions/serialization/enum_argument_with_lambda_value.py`, and `enum_values_that_differ_from_their_copies` in `tests/programs/value_fidelity.txt`.
 
 **Cost.** One traversal of a member's value for each pickle that has it; not measured. An output with such a member has new bytes.

@@ -20,7 +20,7 @@ failure. That ended the backpressure of its other branches (N507), and is undone
 
 ## Test
 
-`tests/regressions/workers/failed_fold_runs_one_task_per_heartbeat.py`.
+`tests/regressions/worker/failed_fold_runs_one_task_per_heartbeat.py`.
 
 ## Cost
 

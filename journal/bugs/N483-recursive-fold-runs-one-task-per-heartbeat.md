@@ -29,7 +29,7 @@ took 9.5 s on 0.4.0, which had no backpressure there, and had done 427 of 724 ta
 
 ## Test
 
-`tests/regressions/workers/recursive_fold_runs_one_task_per_heartbeat.py`, and the tests of the window in `tests/unit/test_output_budget.py`.
+`tests/regressions/worker/recursive_fold_runs_one_task_per_heartbeat.py`, and the tests of the window in `tests/unit/test_output_budget.py`.
 
 ## Cost
 

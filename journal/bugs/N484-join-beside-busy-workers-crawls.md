@@ -20,7 +20,7 @@ and 11 s without the busy workers.
 
 ## Test
 
-`tests/regressions/workers/join_beside_busy_workers_runs_one_task_per_heartbeat.py`.
+`tests/regressions/worker/join_beside_busy_workers_runs_one_task_per_heartbeat.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It starts with the measurement of its own disk.
 
 ## Test
 
-`tests/regressions/workers/leader_change_skips_storing_unverified_output.py`.
+`tests/regressions/worker/leader_change_skips_storing_unverified_output.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ They are listed for their release, and count as 0 bytes.
 
 ## Test
 
-`tests/regressions/workers/small_outputs_defer_large_loads.py`.
+`tests/regressions/worker/small_outputs_defer_large_loads.py`.
 
 ## Cost
 

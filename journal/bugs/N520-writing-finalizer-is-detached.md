@@ -9,7 +9,7 @@
 **Fix.** Only a library's callback is judged by its name. The user's is detached only if each function that it calls is listed as one
 that writes nothing. Any other call counts as a write.
 
-**Tests.** `tests/regressions/state/writing_finalizer_is_detached.py`.
+**Tests.** `tests/regressions/serialization/writing_finalizer_is_detached.py`.
 
 **Cost.** A finalizer that only deletes, but calls an unlisted function, can delete the original's files, as in 0.4.0. A call of a local
 variable, or of a method with `*args`, is not seen.

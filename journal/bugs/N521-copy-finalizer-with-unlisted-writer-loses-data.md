@@ -8,6 +8,6 @@
 
 **Fix.** That of [N520](N520-writing-finalizer-is-detached.md): an unlisted call counts as a write.
 
-**Tests.** `tests/regressions/state/copy_finalizer_with_unlisted_writer_loses_data.py`.
+**Tests.** `tests/regressions/serialization/copy_finalizer_with_unlisted_writer_loses_data.py`.
 
 **Cost.** That of N520.

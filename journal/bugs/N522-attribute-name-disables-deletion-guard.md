@@ -8,6 +8,6 @@
 
 **Fix.** Only called methods, and callable globals and attributes of modules, are examined.
 
-**Tests.** `tests/regressions/state/attribute_name_disables_deletion_guard.py`.
+**Tests.** `tests/regressions/serialization/attribute_name_disables_deletion_guard.py`.
 
 **Cost.** The finalizer is disassembled at each deletion that it attempts. Not measured.

@@ -9,7 +9,7 @@ change was inside a `cached_property` (N440).
 
 **Fix.** A loader that has made changes and cannot be repeated keeps its results. A new mutable value of a cached property counts as a change if the result holds its owner.
 
-**Tests.** `tests/regressions/executor_state/cached_loader_returns_unconfigured_global.py`.
+**Tests.** `tests/regressions/executor/cached_loader_returns_unconfigured_global.py`.
 
 **Cost.** A kept result is not the running task's global, as in 0.4.0. A loader that fills a mutable cached property of a global and returns that global
 runs for each task. Not measured.

@@ -9,6 +9,6 @@
 **Fix.** In an argument or a function's state, the trial does not enter the user's classes or the globals of the user's functions, which are sent separately.
 It rejects a writable memory map. An output with such a subclass is no longer a verified type, since its attributes may hold a timestamp.
 
-**Tests.** `tests/regressions/executor_state/path_attribute_trial_differs_from_pickler.py`, and `test_path_with_attributes_is_not_verified`.
+**Tests.** `tests/regressions/executor/path_attribute_trial_differs_from_pickler.py`, and `test_path_with_attributes_is_not_verified`.
 
 **Cost.** Those outputs are stored until their run completes. Not measured.

@@ -8,4 +8,4 @@
 
 **Still open.** No fix was built, for lack of time. Dropping that test would read the wrong file after a link is changed.
 
-**Tests.** `tests/regressions/state/linked_rasters_are_read_in_full.py`, an expected failure.
+**Tests.** `tests/regressions/serialization/linked_rasters_are_read_in_full.py`, an expected failure.

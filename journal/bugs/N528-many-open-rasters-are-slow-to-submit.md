@@ -8,4 +8,4 @@
 
 **Still open.** No fix was built, for lack of time. One listing per submission would do.
 
-**Tests.** `tests/regressions/state/many_open_rasters_are_slow_to_submit.py`, an expected failure.
+**Tests.** `tests/regressions/serialization/many_open_rasters_are_slow_to_submit.py`, an expected failure.

@@ -8,6 +8,6 @@
 
 **Fix.** A relative path is tested only if its first component is in one listing of the working directory, or is not ASCII.
 
-**Tests.** `tests/regressions/state/bag_write_tests_each_string_as_path.py`.
+**Tests.** `tests/regressions/dask_adapter/bag_write_tests_each_string_as_path.py`.
 
 **Cost.** That listing, once per compilation of a write. The strings are still visited; the time was not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** If the raster's file was replaced before it is sent, only unread pixels make its manager refuse.
 
-**Tests.** `tests/regressions/state/loaded_raster_is_refused_after_rewrite.py`.
+**Tests.** `tests/regressions/serialization/loaded_raster_is_refused_after_rewrite.py`.
 
 **Cost.** None was measured. [N646](N646-loaded-raster-is-refused-after-next-download.md) covers a file that is replaced later.

@@ -6,7 +6,7 @@
 
 **Cause.** `_record_attribute` stops copying after 1,000 growths, which bounds the memory (N404).
 
-**Tests.** `tests/regressions/state/growing_record_arrives_in_last_state.py`, an expected failure.
+**Tests.** `tests/regressions/dask_adapter/growing_record_arrives_in_last_state.py`, an expected failure.
 
 ## Given up
 

@@ -6,7 +6,7 @@
 
 **Cause.** The read fills a cache of the library's object. Its pickle then differs from that of the next load, which counts as a change.
 
-**Tests.** `tests/regressions/state/cached_loader_that_returns_read_global_repeats.py`, an expected failure.
+**Tests.** `tests/regressions/executor/cached_loader_that_returns_read_global_repeats.py`, an expected failure.
 
 ## Given up
 

@@ -8,6 +8,6 @@
 
 **Fix.** It removes them after the store has confirmed this execution, as `write_atomically` does.
 
-**Tests.** `tests/regressions/state/killed_partial_zarr_write_leaves_directory.py`.
+**Tests.** `tests/regressions/dask_adapter/killed_partial_zarr_write_leaves_directory.py`.
 
 **Cost.** One more listing of a directory for each partial chunk. Not measured.

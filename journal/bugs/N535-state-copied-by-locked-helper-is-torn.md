@@ -9,7 +9,7 @@ place of the copy.
 
 **Fix.** The search also covers the methods, properties, decorators and user's functions that `__getstate__` names, transitively.
 
-**Tests.** `tests/regressions/state/state_copied_by_locked_helper_is_torn.py`.
+**Tests.** `tests/regressions/serialization/state_copied_by_locked_helper_is_torn.py`.
 
 **Cost.** One search per class. An object whose helper has any `with` statement (see N604) no longer shares that
 container with another argument, as in 0.4.0.

@@ -8,6 +8,6 @@
 
 **Fix.** It also accepts the `.zmetadata` of the node or of a group above it.
 
-**Tests.** `tests/regressions/state/consolidated_only_zarr_store_is_refused.py`.
+**Tests.** `tests/regressions/dask_adapter/consolidated_only_zarr_store_is_refused.py`.
 
 **Cost.** An array that is removed from such a group reads as fill values, as in a direct call.

@@ -18,7 +18,7 @@ the user that no write depends on.
 A repeat of `to_zarr(append_dim=...)` has another region, so it already raised `IdempotencyKeyError`. But xarray has extended the arrays
 by then, and the message now says so.
 
-**Tests.** `tests/regressions/state/keyed_repeat_of_overwrite_leaves_no_data.py`, `tests/integration/test_dask_keyed_writes.py`, and
+**Tests.** `tests/regressions/dask_adapter/keyed_repeat_of_overwrite_leaves_no_data.py`, `tests/integration/test_dask_keyed_writes.py`, and
 `tests/integration/test_dask_bucket_writes.py`.
 
 **Cost.** Such a key has more than one run. The graph has no record of the overwrite, so a target also counts as emptied if the user has

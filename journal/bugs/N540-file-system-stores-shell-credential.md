@@ -22,7 +22,7 @@ A task's output keeps its options, so that a returned lazy dataset still opens i
 
 ## Test
 
-`tests/regressions/guards/file_system_object_stores_shell_credential.py` and `test_file_system_has_a_shell_credential_only_if_it_is_passed`.
+`tests/regressions/serialization/file_system_object_stores_shell_credential.py` and `test_file_system_has_a_shell_credential_only_if_it_is_passed`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A task that is already running can read the new target, as in K64.
 
 ## Test
 
-`tests/regressions/operator/relinked_secret_file_is_readable.py` and `test_user_tasks_stop_when_a_link_to_the_cluster_file_changes`.
+`tests/regressions/cluster/relinked_secret_file_is_readable.py` and `test_user_tasks_stop_when_a_link_to_the_cluster_file_changes`.
 
 ## Cost
 

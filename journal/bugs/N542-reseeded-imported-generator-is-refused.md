@@ -22,7 +22,7 @@ The search also covers the user's functions and classes that the stack's code na
 
 ## Test
 
-`tests/regressions/guards/reseeded_imported_generator_is_refused.py` and `test_only_a_call_of_seed_exempts_a_sent_generator`.
+`tests/regressions/serialization/reseeded_imported_generator_is_refused.py` and `test_only_a_call_of_seed_exempts_a_sent_generator`.
 
 ## Cost
 

@@ -29,7 +29,7 @@ A directory of 0.4.0 has no record of its addresses. If it is moved before its f
 
 ## Test
 
-`tests/regressions/operator/moved_loopback_cluster_is_unencrypted.py`, `tests/unit/test_loopback_marker.py`.
+`tests/regressions/cluster/moved_loopback_cluster_is_unencrypted.py`, `tests/unit/test_loopback_marker.py`.
 
 ## Cost
 

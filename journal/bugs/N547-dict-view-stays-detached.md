@@ -12,7 +12,7 @@ instance's `__dict__`.
 hold the view. Snapshots and paths go through a global view or mapping proxy. Among the arguments, a view of a plain instance's `__dict__`
 loads as a view of `vars(instance)`.
 
-**Tests.** The case `fixed` of `tests/regressions/state/dict_view_stays_detached.py`, and `views_of_other_mappings` in `tests/programs/shared_values.txt`.
+**Tests.** The case `fixed` of `tests/regressions/serialization/dict_view_stays_detached.py`, and `views_of_other_mappings` in `tests/programs/shared_values.txt`.
 
 **Cost.** A repeated `bind` of a view now compares its dict's values too: 200 binds of the keys of a dict with 400 MB of arrays took 0.25 s,
 and 0.01 s on 0.4.0. An argument with a view of a `__dict__` is pickled twice.

@@ -25,4 +25,4 @@ The fix of N610 lets the search reach more code, so an unrelated call in a hook 
 
 ## Test
 
-`tests/regressions/guards/unrelated_helper_disables_generator_check.py`, an expected failure.
+`tests/regressions/serialization/unrelated_helper_disables_generator_check.py`, an expected failure.

@@ -6,7 +6,7 @@
 - **Fix:** A miss records the cached calls inside it, at any depth. The hit that repeats its changes returns their entries to their caches.
   That also holds for a loader that restores what the inner call has changed. If the task has already made the inner call, the hit does not
   repeat that call's changes: the loader runs again.
-- **Tests:** `tests/regressions/executor_state/nested_cached_call_overrides_task_setting.py`, and `nested_calls` in `cached_function_changes_the_context.py`.
+- **Tests:** `tests/regressions/executor/nested_cached_call_overrides_task_setting.py`, and `nested_calls` in `cached_function_changes_the_context.py`.
 - **Cost:** One cache lookup per nested call and task. Not measured. A loader runs once more in an executor whose task has made the inner call
   and then assigned the earlier value again.
 - **Limits:** A function's recursive calls of itself are not recorded, nor are calls in a thread that the loader starts.

@@ -3,7 +3,7 @@
 - **Found by:** a model tester. 0.4.0 has it too.
 - **Symptom:** With `__del__ = close`, a task's copy of an object deletes the client's directory.
 - **Cause:** `_check_deletion` recognizes a finalizer by the name of its code object.
-- **Test:** `tests/regressions/state/aliased_finalizer_deletes_original_files.py`, and `tests/integration/test_finalizers.py`, where the remaining form is an expected failure.
+- **Test:** `tests/regressions/serialization/aliased_finalizer_deletes_original_files.py`, and `tests/integration/test_finalizers.py`, where the remaining form is an expected failure.
 
 ## Fix
 

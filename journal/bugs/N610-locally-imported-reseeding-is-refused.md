@@ -26,7 +26,7 @@ Built for those forms: a trace in unused bits of the generator's state, which ne
 
 ## Test
 
-`tests/regressions/guards/locally_imported_reseeding_is_refused.py` and `test_only_a_call_of_seed_exempts_a_sent_generator`, whose case with `methodcaller` is an expected failure.
+`tests/regressions/serialization/locally_imported_reseeding_is_refused.py` and `test_only_a_call_of_seed_exempts_a_sent_generator`, whose case with `methodcaller` is an expected failure.
 
 ## Cost
 

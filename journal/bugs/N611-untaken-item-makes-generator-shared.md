@@ -18,7 +18,7 @@ A NumPy integer is sent as an `int`. An item's task ignores slices and keys of o
 
 ## Test
 
-`tests/regressions/guards/untaken_item_makes_generator_shared.py`.
+`tests/regressions/serialization/untaken_item_makes_generator_shared.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Built: an unknown key counted as taking every item. That refused a right program
 
 ## Test
 
-`tests/regressions/guards/generator_in_numpy_slices_repeats_draws.py`, `test_generator_in_items_with_other_keys_is_refused` and its neighbors,
+`tests/regressions/serialization/generator_in_numpy_slices_repeats_draws.py`, `test_generator_in_items_with_other_keys_is_refused` and its neighbors,
 and the expected failure `test_generator_in_items_with_computed_keys_is_refused`.
 
 ## Cost

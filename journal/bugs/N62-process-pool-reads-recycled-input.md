@@ -13,7 +13,7 @@ that outlived their task; a fork kept its own mapping.
 **Rejected.** Pinning the inputs until the executor exits could fill the arena with objects that cannot be spilled. Ending the
 executor would kill a server process that later tasks of the run use.
 
-**Tests.** `tests/regressions/workers/process_pool_reads_recycled_input.py`.
+**Tests.** `tests/regressions/executor/process_pool_reads_recycled_input.py`.
 
 **Cost.** A task that forks copies its inputs above 256 KiB once, and needs that much more memory. `subprocess` runs no fork
 handlers, and copies nothing. Not measured.

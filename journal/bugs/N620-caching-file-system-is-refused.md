@@ -4,5 +4,5 @@
 - **Symptom:** An argument with a `simplecache::` or `filecache::` file system gave `SerializationError`.
 - **Cause:** `reduce_file_system` read `__reduce_ex__` from the instance, for which `CachingFileSystem` raises `AttributeError`.
 - **Fix:** It calls the class's method.
-- **Test:** `tests/regressions/guards/caching_file_system_is_refused.py`.
+- **Test:** `tests/regressions/serialization/caching_file_system_is_refused.py`.
 - **Cost:** None.

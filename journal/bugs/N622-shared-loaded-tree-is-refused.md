@@ -8,6 +8,6 @@
   The error came from the first load, which stops at the file handle.
 - **Fix:** The data codecs, their wrappers in Zarr 3, and `iTXt` are listed. The `Pickle` codec is not. The error names the refused object outside
   the handles, and for unread data it names the remedy: `load()` on each variable. Unread data stays refused, since reading it would open a path of the owner's choice.
-- **Test:** `tests/regressions/guards/shared_loaded_tree_is_refused.py`, whose group now has another name, so that the tree is loaded; that case passes without the fix too.
+- **Test:** `tests/regressions/serialization/shared_loaded_tree_is_refused.py`, whose group now has another name, so that the tree is loaded; that case passes without the fix too.
   Also `test_codecs_load_except_pickle` and `test_refusal_names_the_object_outside_the_file_handle`.
 - **Cost:** One garbage collection for a refused value. Not measured.

@@ -10,7 +10,7 @@ the same number and path. Errors of the flush were also discarded.
 **Fix.** `executor/open_writers.py` lists the objects after every task that leaves a data file open for writing. It runs before
 the garbage collection, which can finalize a raw file before its buffer. A failed flush fails the task.
 
-**Tests.** `tests/regressions/workers/reopened_file_loses_writes.py` and `tests/integration/test_open_writers.py`.
+**Tests.** `tests/regressions/executor/reopened_file_loses_writes.py` and `tests/integration/test_open_writers.py`.
 
 **Cost.** One scan of the executor's objects per such task, which includes tasks with a writable SQLite connection: 21 ms for 60,000
 objects on a busy machine. Objects that the executor inherited from its template, such as those of imported packages, are skipped.

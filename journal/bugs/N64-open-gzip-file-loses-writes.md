@@ -13,7 +13,7 @@ the executor exits, so no cache returns a closed file.
 **Rejected.** Closing at the end of the run is too late: the client learns of the end as early as the worker. Ending a compressed
 member in place needs private attributes of each class.
 
-**Tests.** `tests/regressions/workers/open_gzip_file_loses_writes.py` and `tests/integration/test_open_writers.py`.
+**Tests.** `tests/regressions/executor/open_gzip_file_loses_writes.py` and `tests/integration/test_open_writers.py`.
 
 **Cost.** A new executor after each task that leaves such a file open. The next task opens the file again, so mode `"w"` truncates
 it, as it always did when two executors ran the tasks.

@@ -4,5 +4,5 @@
 - **Symptom:** A model with a `LazyLinear` that had not been called could not be sent.
 - **Cause:** `find_storage` caught only `RuntimeError`, and an `UninitializedParameter` raises `ValueError`.
 - **Fix:** Such a parameter has no storage.
-- **Test:** `tests/regressions/state/torch_lazy_module_is_refused.py`.
+- **Test:** `tests/regressions/serialization/torch_lazy_module_is_refused.py`.
 - **Cost:** None.

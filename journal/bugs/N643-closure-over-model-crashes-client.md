@@ -5,5 +5,5 @@
 - **Cause:** A storage's `PickleBuffer` exported a `memoryview`, and a monitor inside a reference cycle kept it. CPython's collector can clear
   such a view before its export ends (gh-77894).
 - **Fix:** The `PickleBuffer` wraps the ctypes array. That of a NumPy array now wraps the array too, although no crash was seen there.
-- **Test:** `tests/regressions/state/torch_closure_over_model_crashes_client.py`.
+- **Test:** `tests/regressions/serialization/torch_closure_over_model_crashes_client.py`.
 - **Cost:** None.

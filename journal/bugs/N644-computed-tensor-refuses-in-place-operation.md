@@ -3,7 +3,7 @@
 - **Found by:** A model tester. 0.4.0 has it too.
 - **Symptom:** `scores[mask] = 0` raised `RuntimeError` on a model's output that an earlier task had returned without `detach()`.
 - **Cause:** PyTorch loads a tensor that had a `grad_fn` as a leaf that requires a gradient.
-- **Test:** `tests/regressions/state/torch_computed_tensor_refuses_in_place_operation.py`, an expected failure.
+- **Test:** `tests/regressions/serialization/torch_computed_tensor_refuses_in_place_operation.py`, an expected failure.
 
 ## Given up
 

@@ -12,7 +12,7 @@ file open, but a pickled manager opens its path again.
 
 **Rejected.** A proxy that always stood for the dataset failed with newer rioxarray, which passes it to GDAL.
 
-**Tests.** `tests/regressions/state/loaded_raster_reopens_removed_file.py` and `test_loaded_raster_keeps_the_profile_of_its_file`.
+**Tests.** `tests/regressions/serialization/loaded_raster_reopens_removed_file.py` and `test_loaded_raster_keeps_the_profile_of_its_file`.
 
 **Cost.** The pickle of such an array has its profile. The time was not measured. `clip(from_disk=True)` and a warped view still
 need the file.

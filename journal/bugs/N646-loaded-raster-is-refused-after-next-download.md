@@ -9,5 +9,5 @@ advice to load the data.
 
 **Fix and cost.** Those of [N645](N645-loaded-raster-reopens-removed-file.md).
 
-**Tests.** `tests/regressions/state/loaded_raster_is_refused_after_next_download.py` and
+**Tests.** `tests/regressions/serialization/loaded_raster_is_refused_after_next_download.py` and
 `test_loaded_raster_keeps_the_profile_of_its_file`.

@@ -4,7 +4,7 @@
 - **Symptom:** Tasks failed with `SharedGeneratorError` if each seeded a global generator, or gave it to a `DataLoader` that does not shuffle.
 - **Cause:** Every change of the state counted as a draw.
 - **Fix:** A generator with a new `initial_seed()` counts as seeded by the task.
-- **Test:** The case `reseeded` of `tests/regressions/state/torch_reseeded_generator_is_refused.py`.
+- **Test:** The case `reseeded` of `tests/regressions/serialization/torch_reseeded_generator_is_refused.py`.
 - **Cost:** A task that draws and only then gives the generator another seed is no longer refused, as in 0.4.0.
 
 ## Given up

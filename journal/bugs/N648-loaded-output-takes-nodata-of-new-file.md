@@ -9,7 +9,7 @@ any file that it could open to the saved profile.
 
 **Fix.** The file is used only if it has the saved profile.
 
-**Tests.** `tests/regressions/state/loaded_output_takes_nodata_of_new_file.py`.
+**Tests.** `tests/regressions/serialization/loaded_output_takes_nodata_of_new_file.py`.
 
 **Cost.** One comparison of profiles per use; not measured. `clip(from_disk=True)` of such an output still reads the pixels of a new
 file with an equal profile, and a raster that was closed before it was sent has no saved profile.

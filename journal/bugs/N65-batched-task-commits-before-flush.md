@@ -9,7 +9,7 @@ also attributed to the last task's run.
 
 **Fix.** Both run after every task that is not pure. The first leak ends the batch.
 
-**Tests.** `tests/regressions/workers/batched_task_commits_before_flush.py`.
+**Tests.** `tests/regressions/executor/batched_task_commits_before_flush.py`.
 
 **Cost.** The check that a batch made once now follows each task that is not pure. It took 45 µs on a busy machine with a
 descriptor listing; without extra descriptors it is three system calls. The throughput of short tasks was not measured.

@@ -6,7 +6,7 @@
 - **Cause:** A run stores its script's classes and returned functions as bytecode, which the reader executed whatever its version.
 - **Fix:** The leader adds the plan's Python version to the metadata of each result. Under another version, each code object loads as one that
   raises an error with both versions. A script that defines a class of the same name and layout gets its own class instead.
-- **Tests:** `tests/unit/test_foreign_code.py`, and `tests/regressions/operator/python_change_crashes_result_reader.py`, which needs a second
+- **Tests:** `tests/unit/test_foreign_code.py`, and `tests/regressions/serialization/python_change_crashes_result_reader.py`, which needs a second
   interpreter in `CARAVEL_OTHER_PYTHON`. It passed from 3.11 to 3.14.
 - **Cost:** The leader decodes and encodes the metadata once per result. Not measured.
 - **Limits:** A reader without the class gets the instance's attributes, but no methods, so its `repr` raises, and a named tuple does not load.

@@ -9,7 +9,7 @@
 **Fix.** All new files are synced and given their modes first. Each old file then gets a hard link as a backup (a sidecar file is
 copied if that fails), and an error in any later step restores them.
 
-**Tests.** `tests/regressions/workers/failed_atomic_write_changes_old_file.py` and
+**Tests.** `tests/regressions/executor/failed_atomic_write_changes_old_file.py` and
 `test_failure_at_any_step_leaves_the_old_files`.
 
 **Cost.** One link and one unlink per replaced file. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A fork exits with 0 as soon as the function returns.
 
-**Tests.** `tests/regressions/workers/forked_child_overwrites_committed_output.py`.
+**Tests.** `tests/regressions/executor/forked_child_overwrites_committed_output.py`.
 
 **Cost.** One `getpid` per task that is not pure.

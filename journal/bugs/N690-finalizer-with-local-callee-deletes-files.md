@@ -4,7 +4,7 @@
 - **Symptom:** A copy's `__del__` with `delete = shutil.rmtree if ... else os.remove; delete(path)` deletes the original's files.
 - **Cause:** A callee without a known value may write, and such a finalizer is not guarded (N208).
 - **Fix:** A default or closure variable that is a `functools.partial` counts as its function. There is no cost.
-- **Test:** `tests/regressions/state/finalizer_with_local_callee_deletes_files.py`. The case `partial` passes, and four are expected failures.
+- **Test:** `tests/regressions/serialization/finalizer_with_local_callee_deletes_files.py`. The case `partial` passes, and four are expected failures.
 
 ## Given up
 

@@ -9,6 +9,6 @@
 **Fix.** The directory must also have been created after the earlier submission. A graph with a function of the user that no write depends
 on never runs again.
 
-**Tests.** `tests/regressions/state/keyed_repeat_without_overwrite_runs_twice.py`, and `test_successor_of_an_emptied_target_is_not_repeated`.
+**Tests.** `tests/regressions/dask_adapter/keyed_repeat_without_overwrite_runs_twice.py`, and `test_successor_of_an_emptied_target_is_not_repeated`.
 
 **Cost.** [N537](N537-keyed-repeat-of-overwrite-leaves-no-data.md) stays open for Parquet on storage without birth times.

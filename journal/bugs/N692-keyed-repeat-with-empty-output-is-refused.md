@@ -9,4 +9,4 @@
 It also hit Zarr regions with only fill values, in a bucket or after the run was deleted, and could undo a later correction. Without a
 birth time, a region no longer counts as emptied.
 
-**Tests.** `keyed_repeat_with_empty_output_is_refused.py` and `keyed_repeat_of_region_without_chunks.py` in `tests/regressions/state`.
+**Tests.** `keyed_repeat_with_empty_output_is_refused.py` and `keyed_repeat_of_region_without_chunks.py` in `tests/regressions/dask_adapter`.

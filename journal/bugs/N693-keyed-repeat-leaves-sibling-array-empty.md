@@ -9,6 +9,6 @@
 **Fix.** Each array is judged by the birth time of its directory. This graph now raises `InvalidArgumentError`, since it also writes to
 data that was kept.
 
-**Tests.** `tests/regressions/state/keyed_repeat_leaves_sibling_array_empty.py`.
+**Tests.** `tests/regressions/dask_adapter/keyed_repeat_leaves_sibling_array_empty.py`.
 
 **Cost.** One `statx` per array. Without birth times it remains a form of [N537](N537-keyed-repeat-of-overwrite-leaves-no-data.md).

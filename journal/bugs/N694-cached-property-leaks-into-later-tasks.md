@@ -4,5 +4,5 @@
 - **Symptom:** Four tasks that each set their own region wrote to the first one's directory.
 - **Cause:** A loader's hit stored the property's first value in each task's global, although it depended on that task's setting.
 - **Fix:** That attempt was undone.
-- **Test:** `tests/regressions/executor_state/cached_property_leaks_into_later_tasks.py`.
+- **Test:** `tests/regressions/executor/cached_property_leaks_into_later_tasks.py`.
 - **Cost:** N603 is open again.

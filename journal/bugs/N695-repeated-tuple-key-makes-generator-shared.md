@@ -6,4 +6,4 @@
 - **Fix:** So do other scalar keys and flat tuples of them, if their types, values and encodings are equal. Slices and nested tuples keep their own
   nodes, since a direct call may give each a copy. Keys of 0.4.0 are still recognized, since their comparison allows for such repeats.
 - **Cost:** Not measured; `node[key]` builds one more tuple.
-- **Tests:** `tests/regressions/state/repeated_tuple_key_makes_generator_shared.py`.
+- **Tests:** `tests/regressions/serialization/repeated_tuple_key_makes_generator_shared.py`.

@@ -10,7 +10,7 @@
 follow the second in the run's ID, which is by the client's clock. Otherwise a leader with a slow clock would make each true repeat run
 again.
 
-**Tests.** `tests/regressions/state/keyed_repeat_during_last_write_loses_chunks.py`. It waits for that second, which the tester's
+**Tests.** `tests/regressions/dask_adapter/keyed_repeat_during_last_write_loses_chunks.py`. It waits for that second, which the tester's
 script did not.
 
 **Cost.** An overwrite that is built again within a second of the submission, while that run is active, is missed. That remains a form of

@@ -12,7 +12,7 @@ message names `retry`.
 
 **Rejected.** Ignoring the marker would also skip writes whose files have changed since. Separate tasks would bring back N401 and N408.
 
-**Tests.** `tests/regressions/state/reused_update_is_applied_twice.py`.
+**Tests.** `tests/regressions/dask_adapter/reused_update_is_applied_twice.py`.
 
 **Cost.** Such a run cannot continue with edited code, even if its update is idempotent. As in 0.4.0, a function that is fused with its
 write to a file is not reused.

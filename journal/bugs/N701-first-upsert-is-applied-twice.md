@@ -7,7 +7,7 @@ write, and the file had the rows twice.
 
 **Cause.** The first execution only tested for the file, so nothing was checkpointed. Only files that exist at the submission are monitored.
 
-**Tests.** `tests/regressions/state/first_upsert_is_applied_twice.py`, an expected failure.
+**Tests.** `tests/regressions/dask_adapter/first_upsert_is_applied_twice.py`, an expected failure.
 
 ## Given up
 

@@ -8,6 +8,6 @@
 
 **Fix.** That happens only if the task has already opened written data.
 
-**Tests.** `tests/regressions/state/overwrite_reads_lazy_partition_into_memory.py`.
+**Tests.** `tests/regressions/dask_adapter/overwrite_reads_lazy_partition_into_memory.py`.
 
 **Cost.** A generator that first opens its own target while it is being written finds it truncated, as with Dask's synchronous scheduler.

@@ -8,6 +8,6 @@
 
 **Fix.** The locations are passed on only if another write follows in the same task. Other later steps are checkpointed instead.
 
-**Tests.** `tests/regressions/state/update_of_many_files_stores_quadratic_data.py`.
+**Tests.** `tests/regressions/dask_adapter/update_of_many_files_stores_quadratic_data.py`.
 
 **Cost.** The output of such later steps is stored. Each returned write still has 32 KiB of padding.

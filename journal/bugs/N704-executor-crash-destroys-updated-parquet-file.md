@@ -9,7 +9,7 @@
 **Fix.** A write to a local directory that has Parquet or ORC files is a task of its own again. At first that also held for a new directory, so that the
 seeds did not depend on existing files (N408). That caused N727.
 
-**Tests.** `tests/regressions/state/executor_crash_destroys_updated_parquet_file.py`.
+**Tests.** `tests/regressions/dask_adapter/executor_crash_destroys_updated_parquet_file.py`.
 
 **Cost.** One more task for each partition from the user's code; not measured. N103 remains: the loss of the worker still repeats a native
 read. So does an executor's crash if the write is fused, which is the case for CSV and text files, and for a graph near the task limit.

@@ -8,6 +8,6 @@
 
 **Fix.** A chain continues after its write, and stays monitored.
 
-**Tests.** `tests/regressions/state/seeded_write_with_successor_differs.py`.
+**Tests.** `tests/regressions/dask_adapter/seeded_write_with_successor_differs.py`.
 
 **Cost.** None is known.

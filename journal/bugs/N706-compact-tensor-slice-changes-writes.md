@@ -4,5 +4,5 @@
 - **Symptom:** A task changed `crop.reshape(-1)` in place, and so changed `crop`. The direct call changes a copy.
 - **Cause:** An argument's slice with gaps arrived as a contiguous clone, of which `reshape` returns a view.
 - **Fix:** Only a contiguous slice of an argument is sent without its base.
-- **Test:** `tests/regressions/state/torch_compact_slice_changes_writes.py`.
+- **Test:** `tests/regressions/serialization/torch_compact_slice_changes_writes.py`.
 - **Cost:** Each task that takes any other slice gets its whole base, as in 0.4.0.

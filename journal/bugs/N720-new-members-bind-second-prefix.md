@@ -4,7 +4,7 @@
 - **Symptom:** After `shard grow`, replicas 3 and 4 and an emptied replica 2 start with the same wrong prefix. All five show as healthy. Once the file is
   corrected, the outputs under the wrong prefix have no copy. Their objects still exist.
 - **Cause:** By reading, a learner is promoted although its comparison of the prefix has failed. The three replicas without a claim are then a majority.
-- **Test:** `tests/regressions/operator/new_members_bind_second_prefix.py`, an expected failure that depends on which replicas take the uploads.
+- **Test:** `tests/regressions/store/new_members_bind_second_prefix.py`, an expected failure that depends on which replicas take the uploads.
 
 ## Still open
 

@@ -5,4 +5,4 @@
 - **Cause:** The proxy was sent as a reference, so it showed each reader's own variables.
 - **Fix:** Inside a task, such a proxy is a copy again.
 - **Cost:** As on 0.4.0, such an output has all variables of its task, like `dict(os.environ)`.
-- **Test:** `tests/regressions/state/returned_environ_proxy_loses_variables.py`.
+- **Test:** `tests/regressions/serialization/returned_environ_proxy_loses_variables.py`.

@@ -3,7 +3,7 @@
 - **Found by:** a model tester. It is a regression of the fix of N695. 0.4.0 has it only for strings and integers.
 - **Symptom:** `f(frame["rain", "mean"], frame["rain", "mean"])` sees its change of one argument in the other. A generator that `__getitem__` creates counts as shared.
 - **Cause:** Equal keys have one node.
-- **Test:** `tests/regressions/state/repeated_tuple_key_shares_copies.py`, an expected failure.
+- **Test:** `tests/regressions/serialization/repeated_tuple_key_shares_copies.py`, an expected failure.
 
 ## Given up
 

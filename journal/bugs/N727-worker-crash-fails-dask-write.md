@@ -4,7 +4,7 @@
 - **Symptom:** A partition with a timestamp was lost during its write, and the run failed with `DigestMismatch`.
 - **Cause:** A write that is separated from the user's function makes the chunk an output, which must be recomputed with equal bytes (K41).
 - **Fix:** A Parquet write to a new or empty directory is fused again. Its cost is that N408 is open for Parquet.
-- **Test:** `tests/regressions/state/worker_crash_fails_parquet_write.py`. The cases `existing` and `zarr` are expected failures.
+- **Test:** `tests/regressions/dask_adapter/worker_crash_fails_parquet_write.py`. The cases `existing` and `zarr` are expected failures.
 
 ## Still open
 

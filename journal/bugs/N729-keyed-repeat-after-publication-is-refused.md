@@ -3,7 +3,7 @@
 - **Found by:** a model tester. It is a regression of the fix of N537; 0.4.0 is right.
 - **Symptom:** If a task renames the graph's Parquet directory, the true repeat raises `InvalidArgumentError`. If the client renames it, the key gives a second run.
 - **Cause:** Building the repeat creates the directory again, as an overwrite does.
-- **Test:** `tests/regressions/state/keyed_repeat_after_publication_is_refused.py`, an expected failure.
+- **Test:** `tests/regressions/dask_adapter/keyed_repeat_after_publication_is_refused.py`, an expected failure.
 
 ## Given up
 

@@ -8,6 +8,6 @@
 
 **Fix.** The executor's loop and its heap monitor bind the clocks at import.
 
-**Tests.** `tests/regressions/review/executor_calls_patched_clock.py`.
+**Tests.** `tests/regressions/executor/executor_calls_patched_clock.py`.
 
 **Cost.** None.

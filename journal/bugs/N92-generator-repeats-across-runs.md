@@ -38,7 +38,7 @@ A generator from `get_output` that two runs draw from is no form of this bug. Ea
 
 ## Test
 
-`tests/regressions/analyst/generator_repeats_across_runs.py`, `test_generator_that_an_earlier_run_has_is_refused`, and the
+`tests/regressions/serialization/generator_repeats_across_runs.py`, `test_generator_that_an_earlier_run_has_is_refused`, and the
 expected failure `test_two_functions_in_two_runs_draw_distinct_numbers`.
 
 ## Cost

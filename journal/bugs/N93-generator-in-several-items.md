@@ -33,7 +33,7 @@ generators would refuse a pool of spawned ones.
 
 ## Test
 
-`tests/regressions/client/generator_in_several_items_is_not_refused.py`, `test_generator_in_several_taken_items_is_refused` and
+`tests/regressions/serialization/generator_in_several_items_is_not_refused.py`, `test_generator_in_several_taken_items_is_refused` and
 its neighbors, and the expected failure `test_generator_in_items_of_own_class_is_refused`.
 
 ## Cost

@@ -19,7 +19,7 @@ The sort, and the test for whether to sort, ignore placeholders. Stored graphs k
 
 ## Test
 
-`tests/regressions/client/returned_graph_seeds_differ_from_run_sequential.py`, and
+`tests/regressions/graph/returned_graph_seeds_differ_from_run_sequential.py`, and
 `test_passed_input_does_not_change_the_seeds_of_a_returned_graph` on both sides of the depth limit.
 
 ## Cost

@@ -10,6 +10,6 @@ disarmed.
 **Fix.** `sys.stdin` is restored and all three timers are disarmed. An executor exits if a task has replaced descriptor 0, closed
 or reconfigured a standard stream, or made the log non-blocking.
 
-**Tests.** `tests/regressions/workers/standard_input_not_restored.py` and `test_process_state_does_not_reach_the_next_task`.
+**Tests.** `tests/regressions/executor/standard_input_not_restored.py` and `test_process_state_does_not_reach_the_next_task`.
 
 **Cost.** Five system calls per task that is not pure; the check of the streams took 4 µs.

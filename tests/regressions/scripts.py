@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).parent
+SUPPORT_DIRECTORY = SCRIPT_DIRECTORY / "support"
 _HEADER_PATTERN = re.compile(r"^# (known-issue|case|requires|marks): ?(.*)$", re.MULTILINE)
 
 

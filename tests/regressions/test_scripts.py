@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from caravel.birth_times import read_birth_time
-from tests.regressions.scripts import list_scripts
+from tests.regressions.scripts import SUPPORT_DIRECTORY, list_scripts
 
 SCRIPT_TIMEOUT_S = 900
 # The scripts of an operator choose ports that they bind only later.
@@ -65,7 +65,7 @@ def run_program(command, working_directory, output_path):
 @pytest.mark.parametrize("script", [build_parameter(script) for script in list_scripts()])
 def test_script(script, tmp_path):
     (working_directory := tmp_path / "program").mkdir()
-    for path in [script.path, *script.path.parent.glob("_*.py")]:
+    for path in [script.path, *SUPPORT_DIRECTORY.glob("_*.py")]:
         shutil.copy(path, working_directory)
     command = [sys.executable, working_directory / script.path.name, *script.arguments]
     if is_requirement_met("root") and is_requirement_met("ip"):

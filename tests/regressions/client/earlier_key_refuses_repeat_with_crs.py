@@ -11,8 +11,9 @@ import subprocess
 import sys
 import tempfile
 
-from _support import IS_CONTROL, TIMEOUT_S, exit_with_comparison
+from _support import IS_CONTROL, exit_with_verdict
 
+TIMEOUT_S = 90
 PROGRAM = """
 import sys
 import numpy as np, rasterio.crs, shapely, xarray as xr
@@ -53,4 +54,4 @@ with tempfile.TemporaryDirectory() as directory:
         ).split()
         for python in (first_python, sys.executable)
     ]
-exit_with_comparison([[], []], refused_keys)
+exit_with_verdict([[], []], refused_keys)

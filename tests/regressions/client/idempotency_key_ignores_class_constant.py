@@ -10,9 +10,11 @@ import copy
 import sys
 
 import numpy as np
-from _support import IS_CONTROL, TIMEOUT_S, describe_outcome, exit_with_comparison, start_cluster
+from _support import IS_CONTROL, describe_outcome, exit_with_verdict, start_value_cluster
 
 import caravel
+
+TIMEOUT_S = 90
 
 
 class Landsat:
@@ -47,9 +49,9 @@ def build_node(index):
     return get_resolution.bind(prepare([Landsat.DEFAULT, Sentinel.DEFAULT][index]))
 
 
-with start_cluster() as cluster, cluster.connect() as client:
+with start_value_cluster() as cluster, cluster.connect() as client:
     assert client.submit(build_node(0), idempotency_key="daily").result(TIMEOUT_S) == 30
     got = describe_outcome(
         lambda: client.submit(build_node(1), idempotency_key="daily").result(TIMEOUT_S)
     )
-exit_with_comparison("IdempotencyKeyError", str(got).partition(":")[0])
+exit_with_verdict("IdempotencyKeyError", str(got).partition(":")[0])

@@ -6,9 +6,11 @@ The control uses small seeds.
 """
 
 import torch
-from _support import IS_CONTROL, TIMEOUT_S, exit_with_comparison, start_cluster
+from _support import IS_CONTROL, exit_with_verdict, start_value_cluster
 
 import caravel
+
+TIMEOUT_S = 90
 
 
 @caravel.task
@@ -23,8 +25,8 @@ def submit_replicate(client, index, **options):
     return run
 
 
-with start_cluster() as cluster, cluster.connect() as client:
+with start_value_cluster() as cluster, cluster.connect() as client:
     first_run = submit_replicate(client, 1)
     got = submit_replicate(client, 2, reuse=first_run).result()
     expected = submit_replicate(client, 2).result()
-exit_with_comparison(expected, got)
+exit_with_verdict(expected, got)

@@ -10,18 +10,15 @@ disks has a fault, so the shard must stay available and every run must stay read
 import os
 import tempfile
 
-from _cluster import (
-    IS_CONTROL,
+from _nodes import (
     describe_shards,
     get_leader,
     list_replicas,
-    log_message,
     read_log_messages,
-    report_outcome,
     restart_dead_replicas,
     stop_node,
-    wait_until,
 )
+from _support import IS_CONTROL, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -81,14 +78,14 @@ def main():
                 return False
 
         restart_dead_replicas(cluster)
-        wait_until(lambda: not all(node.is_alive for node in list_replicas(cluster)), 8)
+        poll_until(lambda: not all(node.is_alive for node in list_replicas(cluster)), 8)
         for message in read_log_messages(cluster, follower.name)[-2:]:
             log_message(f"{follower.name}: {message:.200}")
         restart_dead_replicas(cluster)
-        is_readable = wait_until(read_old_run, 45)
+        is_readable = poll_until(read_old_run, 45)
         log_message(f"caravel shard:\n{describe_shards(cluster)}")
         follower_messages = read_log_messages(cluster, follower.name, ("critical",))
-    report_outcome(
+    exit_with_verdict(
         "the run is readable, and the follower with the intact disk does not exit",
         f"{is_readable=}, follower_exit_count={len(follower_messages)}",
         is_readable and not follower_messages,

@@ -10,18 +10,8 @@ No other disk has a fault. Every confirmed run must stay readable.
 import os
 import tempfile
 
-from _cluster import (
-    IS_CONTROL,
-    MIB,
-    describe_shards,
-    get_leader,
-    list_replicas,
-    log_message,
-    report_outcome,
-    restart_dead_replicas,
-    stop_node,
-    wait_until,
-)
+from _nodes import describe_shards, get_leader, list_replicas, restart_dead_replicas, stop_node
+from _support import IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -92,15 +82,15 @@ def main():
             if node.name != leader.name:
                 stop_node(cluster, node.name)
                 write_log_entries(client, 16)
-                assert wait_until(lambda: is_shard_healthy(cluster), 40), describe_shards(cluster)
+                assert poll_until(lambda: is_shard_healthy(cluster), 40), describe_shards(cluster)
                 log_message(f"{node.name} is back, and `caravel shard` shows no problem")
         if IS_CONTROL:
             invert_marker_byte(get_leader(cluster).directory / "history.sqlite")
         corrupt_copy_count = count_corrupt_copies(cluster)
-        is_old_run_readable = wait_until(lambda: is_readable(cluster, old_run, MARKER), 20)
-        is_other_run_readable = wait_until(lambda: is_readable(cluster, other_run, 42), 20)
+        is_old_run_readable = poll_until(lambda: is_readable(cluster, old_run, MARKER), 20)
+        is_other_run_readable = poll_until(lambda: is_readable(cluster, other_run, 42), 20)
         log_message(f"caravel shard:\n{describe_shards(cluster)}")
-    report_outcome(
+    exit_with_verdict(
         "both runs are readable, and one of three copies is corrupt",
         f"{is_old_run_readable=}, {is_other_run_readable=}, {corrupt_copy_count=}",
         is_old_run_readable and is_other_run_readable and corrupt_copy_count <= 1,

@@ -12,13 +12,8 @@ import shutil
 import sys
 import tempfile
 
-from _cluster import (
-    describe_shards,
-    list_replicas,
-    report_outcome,
-    stop_node,
-    wait_until,
-)
+from _nodes import describe_shards, list_replicas, stop_node
+from _support import exit_with_verdict, poll_until
 
 import caravel
 
@@ -58,17 +53,17 @@ def main():
         for _ in range(12):
             client.submit(caravel.task(os.urandom).map([4000] * 1000)).wait(60)
         replicas = sorted(list_replicas(cluster), key=lambda node: not node.is_leader)
-        assert wait_until(lambda: all(map(count_markers, replicas)), 60)
+        assert poll_until(lambda: all(map(count_markers, replicas)), 60)
         stop_node(cluster, replicas[2].name)
         shutil.rmtree(replicas[2].directory)
         for node in replicas[:CORRUPT_COUNT]:
             invert_marker_byte(node)
         cluster.restart_node(replicas[2].name)
-        is_healthy = wait_until(lambda: is_shard_healthy(cluster), 120)
+        is_healthy = poll_until(lambda: is_shard_healthy(cluster), 120)
         is_copy_intact = count_markers(replicas[2]) > count_markers(replicas[0])
         outcome = is_healthy, other_run.result(30), is_copy_intact
     expected = True, 42, CORRUPT_COUNT == 1
-    report_outcome(expected, outcome, outcome == expected)
+    exit_with_verdict(expected, outcome, outcome == expected)
 
 
 if __name__ == "__main__":

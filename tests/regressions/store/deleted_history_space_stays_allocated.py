@@ -14,17 +14,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from _cluster import (
-    IS_CONTROL,
-    MIB,
-    enter_mount_namespace,
-    list_free_sizes,
-    log_message,
-    mount_small_disks,
-    report_outcome,
-    run_command,
-    wait_until,
-)
+from _namespaces import enter_mount_namespace, list_free_mib, mount_small_disks
+from _nodes import run_command
+from _support import IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -59,12 +51,12 @@ def check_deletion(directory, paths):
     ):
         runs = list(iter(lambda: submit_run(client, 2000), None))
         sizes_before = list_history_sizes(paths)
-        log_message(f"{len(runs)} runs fill the disks; free MiB: {list_free_sizes(paths)}")
+        log_message(f"{len(runs)} runs fill the disks; free MiB: {list_free_mib(paths)}")
         for arguments in [[x.id] for x in runs[:5]] if IS_CONTROL else [["--older-than", "1s"]]:
             time.sleep(1)
             log_message(run_command(cluster, "delete", *arguments).stdout.strip())
-        accepts_runs = bool(wait_until(lambda: submit_run(client, 1), TIMEOUT_S))
-        log_message(f"after the deletion, free MiB: {list_free_sizes(paths)}")
+        accepts_runs = bool(poll_until(lambda: submit_run(client, 1), TIMEOUT_S))
+        log_message(f"after the deletion, free MiB: {list_free_mib(paths)}")
         return accepts_runs, sizes_before, list_history_sizes(paths)
 
 
@@ -74,7 +66,7 @@ def main():
         directory = Path(parent, "cluster")
         with mount_small_disks(directory, DISK_SIZE) as paths:
             accepts_runs, sizes_before, sizes_after = check_deletion(directory, paths)
-    report_outcome(
+    exit_with_verdict(
         f"the history shrinks, and `submit` succeeds within {TIMEOUT_S} s",
         f"history_mib={sizes_before} before and {sizes_after} after, {accepts_runs=}",
         accepts_runs and max(sizes_after) < min(sizes_before) - 30,

@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from _cluster import IS_CONTROL, report_outcome
+from _support import IS_CONTROL, exit_with_verdict
 
 import caravel
 
@@ -55,7 +55,7 @@ def main():
             time.sleep(2)
         size_per_run = (measure_history_size(directory) - initial_size) / RUN_COUNT
     is_correct = size_per_run <= MAX_SIZE_PER_RUN
-    report_outcome("about 100 bytes per deleted run", f"{size_per_run:.0f} bytes", is_correct)
+    exit_with_verdict("about 100 bytes per deleted run", f"{size_per_run:.0f} bytes", is_correct)
 
 
 if __name__ == "__main__":

@@ -13,20 +13,9 @@ import os
 import tempfile
 from pathlib import Path
 
-from _cluster import (
-    IS_CONTROL,
-    MIB,
-    describe_shards,
-    enter_mount_namespace,
-    list_free_sizes,
-    list_replicas,
-    log_message,
-    mount_small_disks,
-    read_log_messages,
-    report_outcome,
-    run_command,
-    wait_until,
-)
+from _namespaces import enter_mount_namespace, list_free_mib, mount_small_disks
+from _nodes import describe_shards, list_replicas, read_log_messages, run_command
+from _support import IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -44,7 +33,7 @@ def fill_disks(client, paths):
     """Return the completed runs, and the run that waits for space."""
     runs = []
     while True:
-        free_sizes = [size * MIB for size in list_free_sizes(paths)]
+        free_sizes = [size * MIB for size in list_free_mib(paths)]
         # The store refuses runs below 10% of free space, so the last run starts above that.
         is_last = min(free_sizes) <= RUN_SIZE + DISK_SIZE // 7
         # An output needs only two replicas, and those that lag have more room.
@@ -63,7 +52,7 @@ def check_deletion(directory, paths):
         cluster.connect() as client,
     ):
         runs, waiting_run = fill_disks(client, paths)
-        log_message(f"{len(runs)} runs completed and one waits; free MiB: {list_free_sizes(paths)}")
+        log_message(f"{len(runs)} runs completed and one waits; free MiB: {list_free_mib(paths)}")
         deleted_ids = [run.id for run in runs[: (len(runs) + 1) // 2]]
         log_message(run_command(cluster, "delete", *deleted_ids).stdout.strip())
 
@@ -73,8 +62,8 @@ def check_deletion(directory, paths):
             except caravel.CaravelError:
                 return False
 
-        has_completed = wait_until(is_completed, 60)
-        free_sizes = list_free_sizes(paths)
+        has_completed = poll_until(is_completed, 60)
+        free_sizes = list_free_mib(paths)
         dead_names = [node.name for node in list_replicas(cluster) if not node.is_alive]
         for node in list_replicas(cluster):
             for message in list(dict.fromkeys(read_log_messages(cluster, node.name)))[-2:]:
@@ -89,7 +78,7 @@ def main():
         directory = Path(parent, "cluster")
         with mount_small_disks(directory, DISK_SIZE) as paths:
             has_completed, free_sizes, dead_names = check_deletion(directory, paths)
-    report_outcome(
+    exit_with_verdict(
         "the deletion frees space, the waiting run completes and no replica exits",
         f"{has_completed=} after 60 s, free_mib={free_sizes}, exited={dead_names}",
         has_completed and not dead_names,

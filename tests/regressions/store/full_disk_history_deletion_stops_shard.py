@@ -14,21 +14,15 @@ import tempfile
 import time
 from pathlib import Path
 
-from _cluster import (
-    IS_CONTROL,
-    MIB,
+from _namespaces import enter_mount_namespace, list_free_mib, mount_small_disks
+from _nodes import (
     describe_shards,
-    enter_mount_namespace,
-    list_free_sizes,
     list_replicas,
-    log_message,
-    mount_small_disks,
     read_log_messages,
-    report_outcome,
     restart_dead_replicas,
     run_command,
-    wait_until,
 )
+from _support import IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -72,7 +66,7 @@ def check_deletion(directory, paths):
         cluster.connect() as client,
     ):
         finish_times = fill_disks(client)
-        log_message(f"{len(finish_times)} runs completed; free MiB: {list_free_sizes(paths)}")
+        log_message(f"{len(finish_times)} runs completed; free MiB: {list_free_mib(paths)}")
         time.sleep(2)
         delete_older_half(cluster, client, finish_times)
         time.sleep(3)
@@ -84,17 +78,17 @@ def check_deletion(directory, paths):
             except caravel.CaravelError:
                 return False
 
-        accepts_runs = wait_until(complete_run, 30)
+        accepts_runs = poll_until(complete_run, 30)
         if not accepts_runs:
-            log_message(f"free MiB: {list_free_sizes(paths)}; deleting all other runs")
+            log_message(f"free MiB: {list_free_mib(paths)}; deleting all other runs")
             result = run_command(cluster, "delete", "--older-than", "1s")
             log_message((result.stdout + result.stderr).strip()[:200])
-            log_message(f"after that, accepts_runs={wait_until(complete_run, 15)}")
+            log_message(f"after that, accepts_runs={poll_until(complete_run, 15)}")
         for node in list_replicas(cluster):
             for message in list(dict.fromkeys(read_log_messages(cluster, node.name)))[-2:]:
                 log_message(f"{node.name}: {message:.200}")
         log_message(f"caravel shard:\n{describe_shards(cluster)}")
-        return accepts_runs, list_free_sizes(paths)
+        return accepts_runs, list_free_mib(paths)
 
 
 def main():
@@ -103,7 +97,7 @@ def main():
         directory = Path(parent, "cluster")
         with mount_small_disks(directory, DISK_SIZE) as paths:
             accepts_runs, free_sizes = check_deletion(directory, paths)
-    report_outcome(
+    exit_with_verdict(
         "the deletion frees about 200 MiB per replica, and the shard accepts runs",
         f"{accepts_runs=} after 30 s, free_mib={free_sizes}",
         accepts_runs,

@@ -9,15 +9,8 @@ import os
 import tempfile
 import time
 
-from _cluster import (
-    IS_CONTROL,
-    describe_shards,
-    get_leader,
-    list_replicas,
-    log_message,
-    report_outcome,
-    wait_until,
-)
+from _nodes import describe_shards, get_leader, list_replicas
+from _support import IS_CONTROL, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -51,11 +44,11 @@ def main():
         if IS_CONTROL:
             node = next(node for node in list_replicas(cluster) if not node.is_leader)
         os.truncate(node.directory / "history.sqlite-wal", 0)
-        is_readable = wait_until(read_result, READ_TIMEOUT_S)
+        is_readable = poll_until(read_result, READ_TIMEOUT_S)
         log_message(
             f"truncated the file of {node.name}; caravel shard:\n{describe_shards(cluster)}"
         )
-    report_outcome(
+    exit_with_verdict(
         f"the result within {READ_TIMEOUT_S} s",
         "the result" if is_readable else f"{len(errors)} times {errors[-1]}",
         is_readable,

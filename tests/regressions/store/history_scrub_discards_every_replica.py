@@ -21,19 +21,15 @@ import tempfile
 import time
 from pathlib import Path
 
-from _cluster import (
-    IS_CONTROL,
-    MIB,
+from _nodes import (
     describe_shards,
     get_leader,
     list_replicas,
-    log_message,
     read_log_messages,
-    report_outcome,
     restart_dead_replicas,
     stop_node,
-    wait_until,
 )
+from _support import IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -92,7 +88,7 @@ def create_store(directory):
                 stop_node(cluster, node.name)
                 shutil.rmtree(node.directory)
                 cluster.restart_node(node.name)
-                assert wait_until(lambda: is_shard_healthy(cluster), 90), describe_shards(cluster)
+                assert poll_until(lambda: is_shard_healthy(cluster), 90), describe_shards(cluster)
 
 
 def read_result(client, run_id):
@@ -124,7 +120,7 @@ def main():
                     {path.name: path.stat().st_size for path in node.directory.glob("history.*")}
                 )
             log_message(f"caravel shard:\n{describe_shards(cluster)}")
-    report_outcome(
+    exit_with_verdict(
         f"an intact run returns 42 after {IDLE_DURATION_S} idle seconds", f"{result=}", result == 42
     )
 

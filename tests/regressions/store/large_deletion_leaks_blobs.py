@@ -11,14 +11,8 @@ import sqlite3
 import tempfile
 import time
 
-from _cluster import (
-    IS_CONTROL,
-    MIB,
-    get_directory_size,
-    list_replicas,
-    log_message,
-    report_outcome,
-)
+from _nodes import get_directory_size, list_replicas
+from _support import IS_CONTROL, MIB, exit_with_verdict, log_message
 
 import caravel
 
@@ -69,7 +63,7 @@ def main():
             log_message(f"no change for {SETTLING_DURATION_S} s; blob MiB per replica: {sizes}")
             assert client.list_runs() == []
         blob_counts = list(map(count_blobs, directories))
-    report_outcome(
+    exit_with_verdict(
         "blob_counts=[0, 0, 0] after the only run is deleted",
         f"{blob_counts=}, size_mib={sizes}",
         not any(blob_counts),

@@ -11,7 +11,7 @@ import os
 import tempfile
 import time
 
-from _cluster import IS_CONTROL, log_message, report_outcome
+from _support import IS_CONTROL, exit_with_verdict, log_message
 
 import caravel
 
@@ -48,7 +48,7 @@ def main():
         while time.monotonic() < deadline and max(durations_s) <= MAX_DURATION_S:
             durations_s.append(measure_run_duration(other_client))
             time.sleep(0.2)
-    report_outcome(
+    exit_with_verdict(
         f"each one-task run ends within {MAX_DURATION_S} s",
         f"the slowest of {len(durations_s)} took {max(durations_s):.1f} s",
         max(durations_s) <= MAX_DURATION_S,

@@ -15,19 +15,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from _cluster import (
-    IS_CONTROL,
-    MIB,
-    describe_shards,
-    enter_mount_namespace,
-    list_free_sizes,
-    list_replicas,
-    log_message,
-    mount_small_disks,
-    read_log_messages,
-    report_outcome,
-    stop_node,
-)
+from _namespaces import enter_mount_namespace, list_free_mib, mount_small_disks
+from _nodes import describe_shards, list_replicas, read_log_messages, stop_node
+from _support import IS_CONTROL, MIB, exit_with_verdict, log_message
 
 import caravel
 
@@ -56,7 +46,7 @@ def check_catch_up(directory, paths):
         follower = next(node for node in list_replicas(cluster) if not node.is_leader)
         stop_node(cluster, follower.name, signal.SIGKILL)
         time.sleep(1)
-        log_message(f"free MiB: {list_free_sizes(paths)}; emptying {follower.name}")
+        log_message(f"free MiB: {list_free_mib(paths)}; emptying {follower.name}")
         empty_directory(follower.directory)
         cluster.restart_node(follower.name)
         deadline, has_caught_up, dead_names = time.monotonic() + CATCH_UP_TIMEOUT_S, False, []
@@ -72,9 +62,7 @@ def check_catch_up(directory, paths):
         for node in list_replicas(cluster):
             for message in list(dict.fromkeys(read_log_messages(cluster, node.name)))[-2:]:
                 log_message(f"{node.name}: {message:.240}")
-        log_message(
-            f"free MiB: {list_free_sizes(paths)}; caravel shard:\n{describe_shards(cluster)}"
-        )
+        log_message(f"free MiB: {list_free_mib(paths)}; caravel shard:\n{describe_shards(cluster)}")
         return has_caught_up, dead_names
 
 
@@ -84,7 +72,7 @@ def main():
         directory = Path(parent, "cluster")
         with mount_small_disks(directory, DISK_SIZE) as paths:
             has_caught_up, dead_names = check_catch_up(directory, paths)
-    report_outcome(
+    exit_with_verdict(
         f"the emptied replica catches up within {CATCH_UP_TIMEOUT_S} s, and no replica exits",
         f"{has_caught_up=}, exited={dead_names}",
         has_caught_up and not dead_names,

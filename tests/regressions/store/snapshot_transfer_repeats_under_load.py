@@ -18,16 +18,9 @@ import tempfile
 import threading
 import time
 
-from _cluster import (
-    IS_CONTROL,
-    MIB,
-    describe_shards,
-    list_replicas,
-    log_message,
-    report_outcome,
-    stop_node,
-)
 from _live_files import glob_paths
+from _nodes import describe_shards, list_replicas, stop_node
+from _support import IS_CONTROL, MIB, exit_with_verdict, log_message
 
 import caravel
 
@@ -110,7 +103,7 @@ def main():
         finally:
             stop_request.set()
             load.join()
-    report_outcome(
+    exit_with_verdict(
         f"the replica catches up within {CATCH_UP_TIMEOUT_S} s",
         f"{has_caught_up=} after {duration_s:.0f} s and {transfer_count} snapshot transfers",
         has_caught_up,

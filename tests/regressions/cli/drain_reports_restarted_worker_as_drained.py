@@ -1,0 +1,54 @@
+# case:
+# case: --pause
+# marks: slow
+"""`caravel drain` prints "drained" for a worker that crashes during its drain and restarts (OPS6).
+
+The restarted worker has the same name, and takes new tasks.
+
+--pause: the worker is paused for 20 s instead. It then continues its task.
+--control: no fault.
+"""
+
+import json
+import os
+import signal
+import sys
+import time
+
+from _deployment import Cluster
+from _support import IS_CONTROL, report_outcome, wait_until
+
+import caravel
+
+
+def list_workers(cluster):
+    rows = json.loads(cluster.run_command("nodes", "--json").stdout)
+    return [row for row in rows if row["role"] == "worker"]
+
+
+def main():
+    with Cluster() as cluster:
+        cluster.initialize_cluster([cluster.allocate_addresses(1)])
+        cluster.start_replicas()
+        cluster.start_worker()
+        with caravel.connect(cluster.cluster_file) as client:
+            run = client.submit(caravel.task(time.sleep).bind(30))
+            wait_until(run.list_running_tasks, 30, "a running task")
+        (worker,) = list_workers(cluster)
+        command = cluster.start_process("drain", "drain", "worker-0", "--timeout=120")
+        wait_until(lambda: list_workers(cluster)[0]["state"] == "draining", 30, "a drain")
+        if not IS_CONTROL and "--pause" in sys.argv:
+            os.kill(worker["pid"], signal.SIGSTOP)
+            time.sleep(20)
+            os.kill(worker["pid"], signal.SIGCONT)
+        elif not IS_CONTROL:
+            os.kill(worker["pid"], signal.SIGKILL)
+        exit_code = command.wait()
+        time.sleep(3)
+        states = [row["state"] for row in list_workers(cluster)]
+        got = f"{exit_code=}, {cluster.read_output('drain').strip()!r}, worker {states=}"
+    return report_outcome("exit code 0 and no worker", got, not exit_code and not states)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

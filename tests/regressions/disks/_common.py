@@ -1,1 +1,0 @@
-../links/_common.py

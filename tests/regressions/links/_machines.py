@@ -1,1 +1,0 @@
-../disks/_machines.py

@@ -1,1 +1,0 @@
-../connectors/_object_storage.py

@@ -1,0 +1,40 @@
+"""A task returns an object whose `weakref.finalize` appends its rows to a file. They are lost.
+
+The finalizer deletes nothing. The control returns only the rows.
+"""
+
+import pathlib
+import time
+import weakref
+
+from _support import IS_CONTROL, call_directly, exit_with_verdict, run_task, start_value_client
+
+
+def append_rows(path, rows):
+    with open(path, "a") as file:
+        file.writelines(rows)
+
+
+class Report:
+    def __init__(self, path):
+        self.rows = []
+        pathlib.Path(path).write_text("header\n")
+        weakref.finalize(self, append_rows, path, self.rows)
+
+
+def build_report(path):
+    report = Report(path)
+    report.rows.append("row\n")
+    return list(report.rows) if IS_CONTROL else report
+
+
+def read_report(call_function, path):
+    call_function(build_report, path)
+    time.sleep(2)
+    return pathlib.Path(path).read_text()
+
+
+with start_value_client() as client:
+    expected = call_directly(read_report, lambda function, path: function(path), "direct.csv")
+    got = read_report(lambda function, path: run_task(client, function, path), "task.csv")
+exit_with_verdict(expected, got)

@@ -1,0 +1,45 @@
+# marks: slow
+"""A completed retry keeps the failed run's temporary outputs on the store until its deletion.
+
+With `--control`, the first run completes.
+"""
+
+import sys
+import time
+
+import numpy as np
+from _live_files import glob_paths, sum_file_sizes
+from _support import IS_CONTROL, MIB, report_outcome, start_cluster_with_client
+
+import caravel
+
+
+@caravel.task
+def load_tile(index):
+    return np.ma.array(np.full(4 * MIB, index, np.uint8))
+
+
+@caravel.task(retries=0)
+def sum_maxima(tiles, gate_path):
+    assert gate_path.exists()
+    return sum(int(tile.max()) for tile in tiles)
+
+
+def main():
+    with start_cluster_with_client(workers=1) as (_, client, directory):
+        if IS_CONTROL:
+            (directory / "gate").touch()
+        run = client.submit(sum_maxima.bind(load_tile.map(range(10)), directory / "gate"))
+        if run.wait(60) == "failed":
+            (directory / "gate").touch()
+            failed_run, run = run, run.retry()
+            failed_run.delete()
+        assert run.result(60) == 45
+        time.sleep(8)
+        paths = glob_paths(directory.parent, "cluster/store-0-0/blobs/v1/??/*")
+        stored_mib = sum_file_sizes(paths) // MIB
+    return report_outcome("stored_mib=0", f"{stored_mib=}")
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,35 @@
+"""Helpers for shards whose history file is ahead of their log."""
+
+import os
+
+from _live_files import glob_paths
+from _support import wait_until
+
+import caravel
+
+
+def wait_for_snapshots(client, machines):
+    """Write 18 MB of log. Without a snapshot, a start rebuilds the history from the log."""
+    for _ in range(5):
+        client.submit([caravel.task(os.urandom).bind(3600) for _ in range(1000)]).result(60)
+    for machine in machines:
+        directory = machine.replica_directory / "snapshots"
+        wait_until(lambda: glob_paths(directory, "[0-9]*/*"), 30, "a snapshot")
+
+
+def complete_runs(client, run_count):
+    runs = [client.submit(caravel.task(abs).bind(-7)) for _ in range(run_count)]
+    assert all(run.result(30) == 7 for run in runs)
+
+
+def count_readable_runs(client, run_count):
+    """Submit runs, and return how many of the confirmed ones have their result."""
+    readable_count = 0
+    for _ in range(run_count):
+        run = client.submit(caravel.task(abs).bind(-7))
+        try:
+            run.wait(15)
+            readable_count += client.get_run(run.id).result(15) == 7
+        except caravel.CaravelError as error:
+            print(repr(error))
+    return readable_count

@@ -1,0 +1,52 @@
+# requires: root nft
+# marks: slow
+"""A worker that reaches only the leader keeps its task without end, if a healthy one starts later.
+
+It gives the task up once, gets it again as the only worker, and then never reports the fault again.
+With `--control`, the healthy worker starts before the first report.
+"""
+
+import json
+import os
+import sys
+
+from _remote_machine import REMOTE_HOST, STORE_PORTS, run_command, start_machines
+from _support import IS_CONTROL, append_line, count_lines, describe_call, report_outcome, wait_until
+
+import caravel
+
+
+@caravel.task(timeout=20)
+def create_tile(directory):
+    append_line(directory / "started", "")
+    wait_until((directory / "released").exists)
+    return os.urandom(100_000)
+
+
+def main():
+    with start_machines() as machines, caravel.connect(machines.cluster_file) as client:
+        machines.start_worker("remote", is_remote=True)
+        (directory := machines.directory / "output").mkdir()
+        run = client.submit(create_tile.bind(directory))
+        wait_until((directory / "started").exists)
+        reports = json.loads(run_command(*machines.build_command("shard", "status", "--json")))
+        ports = [
+            port
+            for port, item in zip(STORE_PORTS, reports, strict=True)
+            if item["state"] != "leader"
+        ]
+        port_set = ", ".join(map(str, ports))
+        rule = f"ip saddr {REMOTE_HOST} tcp dport {{ {port_set} }} drop"
+        chain = f"chain input {{\ntype filter hook input priority 0;\n{rule}\n}}"
+        run_command("nft", "-f", "-", input=f"table inet partition {{\n{chain}\n}}\n")
+        (directory / "released").touch()
+        if not IS_CONTROL:
+            wait_until(lambda: count_lines(directory / "started") == 2, 120)
+        machines.start_worker("local")
+        outcome = describe_call(lambda: len(run.result(120)))
+        print(f"stall_reason={run.get_info().stall_reason!r}")
+    return report_outcome("result=100000", outcome)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
