@@ -20,9 +20,9 @@ import caravel
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol import identifiers
 from caravel.protocol.client_messages import PutUser, UserInfo
-from caravel.store.blobs.client import BlobClient
-from caravel.store.blobs.concurrency import run_pipelined
-from caravel.store.connection import ShardConnection
+from caravel.store_client.blobs.client import BlobClient
+from caravel.store_client.blobs.concurrency import run_pipelined
+from caravel.store_client.connection import ShardConnection
 
 REPLICA_COUNT = 3
 RUN_ID = identifiers.generate_run_id(0)

@@ -29,7 +29,7 @@ from caravel.protocol import worker_messages as messages
 from caravel.protocol.identifiers import RunId, compute_digest
 from caravel.protocol.placement import Load, list_task_epochs
 from caravel.protocol.tasks import TaskOutput, TaskSpec
-from caravel.store.connection import ShardConnection
+from caravel.store_client.connection import ShardConnection
 
 CHAIN_COUNT, CHAIN_LENGTH = 40, 10
 MIN_DURATION_S, MAX_DURATION_S = 0.05, 0.8

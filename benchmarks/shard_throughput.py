@@ -23,8 +23,8 @@ from caravel.protocol.placement import list_task_epochs
 from caravel.protocol.plan import Plan
 from caravel.protocol.tasks import TaskOutput
 from caravel.protocol.versions import PYTHON_VERSION
-from caravel.store.connection import ShardConnection
-from caravel.store.leader_link import LeaderLink
+from caravel.store_client.connection import ShardConnection
+from caravel.store_client.leader_link import LeaderLink
 from caravel.transport.handshake import get_shard_channel
 
 OUTPUT = TaskOutput(compute_digest(bytes(32)), 32, bytes(32), time.time(), 0.001)

@@ -14,9 +14,9 @@ from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.blob_messages import BLOB_CONNECTION_PREFIX
 from caravel.protocol.identifiers import build_output_blob_id, compute_digest, generate_run_id
 from caravel.store.blobs.bucket_ownership import prepare_claim
-from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.blobs.service import BlobService
+from caravel.store_client.blobs.client import BlobClient
 from caravel.transport.credentials import create_node_credentials
 from caravel.transport.listener import Listener
 from caravel.transport.socket_passing import SocketReceiver, SocketRouter

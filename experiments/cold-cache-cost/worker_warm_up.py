@@ -8,7 +8,7 @@ import uvloop
 
 from caravel.protocol.identifiers import compute_digest, generate_run_id, generate_worker_id
 from caravel.protocol.tasks import OutputReference
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from caravel.transport.credentials import create_node_credentials
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, fetch_metrics, serve_metrics

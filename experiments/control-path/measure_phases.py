@@ -15,13 +15,13 @@ from caravel.graph.compiler import compile_keyed_graph
 from caravel.protocol import worker_messages as messages
 from caravel.protocol.identifiers import generate_run_id
 from caravel.protocol.placement import Backlog, list_task_epochs
+from caravel.protocol.plan_validation import validate_plan
 from caravel.protocol.tasks import TaskOutput
 from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.commands import AddRun, Batch, ClientCommand, decode_batch, encode_batch
 from caravel.store.history.run_history import RunHistory
 from caravel.store.leader.worker_gateway import WorkerGateway
 from caravel.store.runs.record import RunHeader
-from caravel.store.runs.validation import validate_plan
 from caravel.store.state import ShardState
 from caravel.transport.framing import FrameEncoder
 

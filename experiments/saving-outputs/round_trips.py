@@ -10,7 +10,7 @@ import uvloop
 import caravel
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol import identifiers
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from caravel.transport.addresses import split_address
 
 ROUND_TRIP_S = 0.1

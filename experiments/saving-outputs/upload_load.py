@@ -18,7 +18,7 @@ import uvloop
 import caravel
 from benchmarks.payloads import prepare_cluster_directory
 from caravel.protocol import identifiers
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 
 DURATION_S = 5
 WRITER_COUNT = 16

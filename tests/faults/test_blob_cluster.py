@@ -13,7 +13,7 @@ import uvloop
 import caravel
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.limits import MIB
-from caravel.store.probe import probe_replica
+from caravel.store_client.probe import probe_replica
 from tests.blob_shard import query_table
 from tests.live_files import glob_paths
 from tests.support import list_live_processes, wait_until

@@ -7,7 +7,7 @@ import pytest
 import caravel
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.identifiers import get_shard_index
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from tests.integration.client_tasks import add, wait_for_file
 from tests.probes import wait_for_leader
 from tests.support import wait_until

@@ -17,9 +17,9 @@ from caravel.protocol.errors import BlobTransferError, ClusterUnavailableError, 
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.limits import MIB
 from caravel.store.blobs import object_storage
-from caravel.store.blobs.client import BlobClient
-from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.object_storage import ObjectWriter, open_bucket
+from caravel.store_client.blobs.client import BlobClient
+from caravel.store_client.blobs.link import BlobLink
 from caravel.transport.credentials import issue_credentials
 from tests.blob_shard import RUN_ID, generate_blob, open_blob_shard, run_in_event_loop
 from tests.live_files import read_files

@@ -22,9 +22,9 @@ from caravel.protocol.errors import (
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.limits import BLOB_CHUNK_SIZE
 from caravel.store.blobs import audit, collector, queues, reader, repair, service
-from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.files import BlobFiles, PartialFile
 from caravel.store.blobs.ledger import CollectBlobs
+from caravel.store_client.blobs.client import BlobClient
 from caravel.transport.credentials import create_node_credentials, issue_credentials
 from tests.blob_shard import (
     RUN_ID,

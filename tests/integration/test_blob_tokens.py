@@ -13,8 +13,8 @@ from caravel.protocol.blob_messages import BlobsSaved, FindBlobs, RelayBlob, Rel
 from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.limits import BLOB_CHUNK_SIZE
-from caravel.store.blobs.client import BlobClient
-from caravel.store.blobs.sending import BufferSource, ReplicaUpload
+from caravel.store_client.blobs.client import BlobClient
+from caravel.store_client.blobs.sending import BufferSource, ReplicaUpload
 from caravel.transport.credentials import issue_credentials
 from tests.blob_shard import open_blob_shard, run_in_event_loop
 from tests.support import wait_until_async

@@ -9,12 +9,13 @@ import pytest
 from caravel.protocol.blob_messages import WriteChunk
 from caravel.protocol.identifiers import build_output_blob_id, compute_digest, generate_run_id
 from caravel.protocol.limits import MIB
-from caravel.store.blobs import link_scheduler, majority_upload, server
-from caravel.store.blobs.client import BlobClient
+from caravel.store.blobs import link_scheduler, server
 from caravel.store.blobs.files import PartialFile
-from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.link_scheduler import Flow, LinkScheduler
 from caravel.store.blobs.server import BlobServer
+from caravel.store_client.blobs import majority_upload
+from caravel.store_client.blobs.client import BlobClient
+from caravel.store_client.blobs.link import BlobLink
 from caravel.transport.addresses import split_address
 from tests.blob_shard import TIMEOUT_S, generate_blob, open_blob_shard, run_in_event_loop
 from tests.integration.test_blob_service import block_method

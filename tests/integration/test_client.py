@@ -13,7 +13,7 @@ import pytest
 
 import caravel
 from caravel.client import async_client
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from caravel.transport.addresses import bind_socket
 from tests.integration.client_tasks import (
     add,

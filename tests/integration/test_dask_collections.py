@@ -18,7 +18,7 @@ import pytest
 import xarray as xr
 
 import caravel
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from tests.support import wait_until
 
 VALUES = np.random.default_rng(0).random((400, 100))

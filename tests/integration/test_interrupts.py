@@ -8,7 +8,7 @@ import pytest
 
 import caravel
 from caravel.protocol.client_messages import RetryRun, SubmitRun, WatchRun
-from caravel.store.connection import ShardConnection
+from caravel.store_client.connection import ShardConnection
 from tests.integration.client_tasks import add
 from tests.support import wait_until
 

@@ -4,7 +4,7 @@ import os
 
 import caravel
 from caravel.protocol.limits import MAX_CONCURRENT_BLOB_READS
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from tests.support import wait_until
 
 

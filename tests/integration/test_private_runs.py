@@ -24,8 +24,8 @@ from caravel.protocol.run_data_messages import (
     TaskDefinitions,
     WatchOutputs,
 )
-from caravel.store.blobs.client import BlobClient
 from caravel.store.read_tokens import create_read_token
+from caravel.store_client.blobs.client import BlobClient
 from caravel.transport.credentials import issue_credentials
 from tests.integration.client_tasks import read_file, wait_for_file
 from tests.support import run_caravel

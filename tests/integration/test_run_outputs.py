@@ -29,7 +29,7 @@ def test_output_nodes_follow_paths_without_a_download(client, tmp_path, mocker):
     assert client.submit(run.get_output("tiles", -1)).result() == result["tiles"][2]
     total = sum_tiles.bind(tmp_path, run.get_output("tiles"), run.get_output("details", "bands", 1))
     assert caravel.run_sequential(total) == 24 * TILE_SIZE
-    read_blob = mocker.patch("caravel.store.blobs.client.BlobClient.read_blob")
+    read_blob = mocker.patch("caravel.store_client.blobs.client.BlobClient.read_blob")
     assert client.submit([total, run.get_output("total")]).result() == [24 * TILE_SIZE, TILE_SIZE]
     assert not read_blob.called and take_calls(tmp_path) == {"sum_tiles": 2}
     with pytest.raises(KeyError, match=r"path=\('tiles', 3\)"):

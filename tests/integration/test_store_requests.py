@@ -12,7 +12,7 @@ from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol import client_messages as messages
 from caravel.protocol import errors, limits
 from caravel.protocol.identifiers import generate_retry_run_id, generate_run_id
-from caravel.store.connection import ShardConnection
+from caravel.store_client.connection import ShardConnection
 from caravel.transport.credentials import create_node_credentials, issue_credentials
 from caravel.transport.listener import Listener
 from tests.store_support import build_plan, build_submission

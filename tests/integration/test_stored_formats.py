@@ -13,6 +13,7 @@ from tests.fixtures import lost_outputs
 from tests.fixtures import store_directory as fixture
 
 ARCHIVE_PATHS = sorted(fixture.ARCHIVE_DIRECTORY.glob("store-*.tar.xz"))
+LOST_OUTPUT_ARCHIVE_PATHS = sorted(fixture.ARCHIVE_DIRECTORY.glob("lost-outputs-*.tar.xz"))
 
 
 def parse_release(name):
@@ -70,12 +71,19 @@ def test_store_of_a_release_serves_its_results_and_finishes_its_run(client, requ
     assert unfinished_run.list_tasks()[0].restore_count == 1
 
 
-@pytest.mark.parametrize("cluster", [lost_outputs.ARCHIVE_PATH], indirect=True, ids=["0.4.0"])
-def test_lost_outputs_are_restored_in_the_format_of_their_commit(client):
-    record = json.loads(lost_outputs.VERSIONS_PATH.read_text())
+@pytest.mark.parametrize(
+    ("cluster", "archive_path"),
+    [pytest.param(path, path, id=path.name) for path in LOST_OUTPUT_ARCHIVE_PATHS],
+    indirect=["cluster"],
+)
+def test_lost_outputs_are_restored_in_the_format_of_their_commit(client, archive_path):
+    record = json.loads(lost_outputs.get_versions_path(archive_path).read_text())
     if lost_outputs.list_versions() != record["versions"]:
         pytest.skip(f"the digests require {record['versions']}")
     run = client.get_run(record["run_id"])
     assert run.result(timeout=120) == [[2, 2]] * lost_outputs.PROGRAM.count("def create_")
     producers = [task for task in run.list_tasks() if task.name.startswith(("create_", "copy_"))]
-    assert {task.restore_count for task in producers} == {1}
+    # 0.5.0 put eight kinds, which have unverified types, into their commits.
+    inline_count = 2 * 8 if "0.5.0" in archive_path.name else 0
+    expected_counts = [0] * inline_count + [1] * (len(producers) - inline_count)
+    assert sorted(task.restore_count for task in producers) == expected_counts

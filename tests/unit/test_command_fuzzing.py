@@ -16,6 +16,8 @@ from caravel.protocol.errors import CaravelError, InvalidArgumentError
 from caravel.protocol.identifiers import compute_digest, generate_retry_run_id
 from caravel.protocol.limits import MAX_RAFT_PAYLOAD_SIZE
 from caravel.protocol.plan import ReturnedGraph
+from caravel.protocol.plan_validation import validate_plan
+from caravel.protocol.reuse_matching import compute_signature
 from caravel.protocol.run_data_messages import ImportedOutput, RunImports
 from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskFailure, TaskOutput
 from caravel.protocol.usage_messages import ListUsage
@@ -45,10 +47,8 @@ from caravel.store.leader.command_checks import check_operation
 from caravel.store.leader.output_imports import validate_imports
 from caravel.store.leader.worker_gateway import WorkerGateway
 from caravel.store.read_tokens import create_output_token
-from caravel.store.runs.matching import compute_signature
 from caravel.store.runs.record import RunHeader, decode_record
 from caravel.store.runs.reports import list_tasks
-from caravel.store.runs.validation import validate_plan
 from caravel.store.state import ShardState
 from caravel.worker.execution.returned_graphs import decode_returned_graph
 from tests.run_driver import build_plan, build_template

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from caravel.store.blobs import client
-from caravel.store.blobs.link import BlobLink
+from caravel.store_client.blobs import client
+from caravel.store_client.blobs.link import BlobLink
 from caravel.transport.credentials import create_node_credentials
 from tests.blob_shard import run_in_event_loop
 

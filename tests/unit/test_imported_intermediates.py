@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from caravel.protocol.identifiers import generate_run_id
 from caravel.protocol.plan import ReturnedGraph
+from caravel.protocol.reuse_matching import compute_signature
 from caravel.protocol.run_data_messages import ImportedOutput, RunImports
 from caravel.protocol.tasks import BlobReceipt, OutputReference
-from caravel.store.runs.matching import compute_signature
 from caravel.store.runs.reports import list_blob_ids
 from caravel.store.runs.task_reports import read_task_definitions
 from tests.run_driver import RunDriver, build_plan

@@ -6,8 +6,8 @@ import pytest
 import uvloop
 
 from caravel.protocol.client_messages import MembershipVersion, Redirect
-from caravel.store import leader_link, standby
-from caravel.store.leader_link import LeaderLink
+from caravel.store_client import leader_link, standby
+from caravel.store_client.leader_link import LeaderLink
 from caravel.transport.connection import open_connection
 from caravel.transport.credentials import create_node_credentials
 from caravel.transport.listener import Listener

@@ -10,6 +10,7 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import generate_retry_run_id, generate_run_id
 from caravel.protocol.placement import list_task_epochs
 from caravel.protocol.plan import pack_indices
+from caravel.protocol.plan_validation import validate_plan
 from caravel.protocol.tasks import BlobReceipt, TaskFailure, TaskOutput
 from caravel.protocol.worker_messages import (
     ClaimTasks,
@@ -23,7 +24,6 @@ from caravel.protocol.worker_messages import (
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader
 from caravel.store.runs.table import RunTable
-from caravel.store.runs.validation import validate_plan
 
 ROOT, LEFT, RIGHT, JOIN = range(4)
 RECEIPTS = [BlobReceipt(0, 0, 0)]

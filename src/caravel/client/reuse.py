@@ -23,12 +23,12 @@ from caravel.protocol.plan import (
     pack_indices,
     unpack_indices,
 )
+from caravel.protocol.reuse_matching import compute_signature, match_tasks, select_reused_outputs
 from caravel.protocol.run_data_messages import ImportedOutput, ReuseTable, RunImports
+from caravel.protocol.task_graph import TaskGraph
 from caravel.serialization.identity.calls import CallHasher
 from caravel.serialization.identity.differences import Difference
 from caravel.serialization.reseeding import reseeding_log
-from caravel.store.runs.matching import compute_signature, match_tasks, select_reused_outputs
-from caravel.store.runs.task_graph import TaskGraph
 
 logger = logging.getLogger(__name__)
 

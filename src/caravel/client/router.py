@@ -28,10 +28,10 @@ from caravel.protocol.client_messages import (
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunNotFoundError
 from caravel.protocol.identifiers import RunId, get_shard_index
 from caravel.protocol.shard_map import ShardMap
-from caravel.store.connection import ShardConnection
+from caravel.store_client.connection import ShardConnection
 
 if TYPE_CHECKING:
-    from caravel.store.blobs.client import BlobClient
+    from caravel.store_client.blobs.client import BlobClient
 
 REQUEST_TIMEOUT_S = 30.0
 SHARD_MAP_TIMEOUT_S = 2.0
@@ -71,7 +71,7 @@ class ShardRouter:
 
     @functools.cached_property
     def blob_client(self) -> "BlobClient":
-        from caravel.store.blobs.client import BlobClient
+        from caravel.store_client.blobs.client import BlobClient
 
         client = BlobClient(self.shards, self.credentials)
         if self.is_closed:

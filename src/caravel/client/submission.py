@@ -26,14 +26,13 @@ from caravel.protocol.identifiers import (
     get_shard_index,
 )
 from caravel.protocol.resources import DEFAULT_POOL
-from caravel.protocol.run_data_messages import RunImports
+from caravel.protocol.run_data_messages import RunImports, list_stored_imports
 from caravel.protocol.shard_map import IDEMPOTENCY_SHARD_INDEX
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.distributions import describe_used_versions
-from caravel.store.connection import get_new_run_id
-from caravel.store.runs.reports import list_stored_imports
+from caravel.store_client.connection import get_new_run_id
 
 STALE_RECEIPTS_DELAY_S = 0.05
 # With less time left for the reply, a resend would turn a definite refusal into an unknown outcome.

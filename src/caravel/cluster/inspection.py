@@ -13,7 +13,7 @@ from caravel.protocol.client_messages import ReplicaStatus
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, ConfigurationError
 from caravel.protocol.membership import Membership
 from caravel.protocol.shard_map import ShardMap
-from caravel.store.probe import probe_replica
+from caravel.store_client.probe import probe_replica
 from caravel.transport.addresses import split_address
 from caravel.transport.connection import CONNECT_ERRORS
 from caravel.transport.credentials import Credentials

@@ -20,7 +20,7 @@ from caravel.cluster.shard_requests import call_shard
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.client_messages import TransferLeadership
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError
-from caravel.store.probe import probe_replica
+from caravel.store_client.probe import probe_replica
 
 logger = logging.getLogger(__name__)
 

@@ -31,7 +31,7 @@ from caravel.protocol.membership import (
     Role,
     get_replica_index,
 )
-from caravel.store.probe import call_replica
+from caravel.store_client.probe import call_replica
 from caravel.transport.connection import CONNECT_ERRORS
 from caravel.transport.credentials import require_node_role
 

@@ -6,7 +6,7 @@ from caravel.cluster.inspection import merge_shard_map, run_coroutine
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.client_messages import GetReplicaStatus, ReplicaStatus, RequestBody
 from caravel.protocol.errors import AuthenticationError, ClusterUnavailableError
-from caravel.store.connection import ShardConnection
+from caravel.store_client.connection import ShardConnection
 
 _REQUEST_TIMEOUT_S = 10.0
 

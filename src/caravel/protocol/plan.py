@@ -62,6 +62,8 @@ class Plan(Record):
     random_seeds: bytes = b""  # See `serialization.random_seeds`. Empty before 0.4.0.
     # By task index, the seeds that differ from `build_task_seed`. The store sets them for `reuse`.
     task_seeds: dict[int, bytes] = {}
+    # Each task's group, which is placed on one worker. A hint, and empty in plans of 0.5.0.
+    group_indices: bytes = b""
 
 
 class ReturnedGraph(Record):

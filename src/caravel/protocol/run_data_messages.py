@@ -1,5 +1,7 @@
 """The requests with which a client reads a run's tasks, failures, outputs and logs in pages."""
 
+from collections.abc import Iterable
+
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.structs import Message, Record
@@ -98,3 +100,8 @@ class FollowLogs(Message):
 
     run_id: RunId
     start: int
+
+
+def list_stored_imports(outputs: Iterable[ImportedOutput]) -> dict[BlobId, ImportedOutput]:
+    stored_outputs = (output for output in outputs if output.reference.is_stored)
+    return {output.reference.get_blob_id(output.run_id): output for output in stored_outputs}

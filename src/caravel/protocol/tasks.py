@@ -42,6 +42,7 @@ class OutputReference(Record):
     source_run_id: RunId | None = None  # The run that stored the output, if that is another one.
     has_globals: bool = False  # See `TaskOutput`.
     is_unverified: bool = False  # Likewise.
+    copy_holders: tuple[WorkerId, ...] = ()  # Further sources. A hint that the leader adds.
 
     def __post_init__(self) -> None:
         if not 0 <= self.size <= MAX_OUTPUT_SIZE:

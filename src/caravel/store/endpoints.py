@@ -30,7 +30,7 @@ from caravel.store.leader.client_gateway import send_error, send_reply
 from caravel.store.leader.permissions import require_node
 from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
-from caravel.store.standby import get_standby_channel
+from caravel.store_client.standby import get_standby_channel
 from caravel.transport.connection import Connection, TrafficCounts
 from caravel.transport.credentials import Principal
 from caravel.transport.handshake import get_shard_channel

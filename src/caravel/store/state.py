@@ -24,6 +24,7 @@ from caravel.protocol.errors import (
     build_key_error,
 )
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.shard_map import ShardVersion
 from caravel.protocol.structs import Record
 from caravel.protocol.worker_messages import CommitTask, StoreToWorker, TaskCommand
@@ -49,7 +50,7 @@ from caravel.store.history.run_history import HistoryState, RunHistory
 from caravel.store.run_capture import RunCapture
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader, decode_record, encode_record
-from caravel.store.runs.reports import build_run_result, list_blob_ids, list_stored_imports
+from caravel.store.runs.reports import build_run_result, list_blob_ids
 from caravel.store.runs.table import RunTable, RunTableSnapshot
 
 # Workers ask about a finished run in their next heartbeat, so a few seconds of runs suffice.

@@ -19,7 +19,7 @@ from caravel.protocol.limits import MAX_USER_NAME_SIZE
 from caravel.transport.credentials import CREDENTIAL_ID_LENGTH, Principal, Role
 
 # Increment on any incompatible change to the handshake, the framing or a message.
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 
 # It differs from the first byte of a TLS record, a hello, a bulk stream and a blob connection.
 NOISE_PREFIX = b"E"

@@ -25,7 +25,7 @@ from caravel.protocol.worker_messages import (
     WorkerToStore,
 )
 from caravel.serialization.context.distributions import read_installed_versions
-from caravel.store.leader_link import LeaderLink
+from caravel.store_client.leader_link import LeaderLink
 from caravel.transport.handshake import get_shard_channel
 from caravel.transport.metrics import LatencyHistogram
 

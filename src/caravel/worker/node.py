@@ -30,7 +30,7 @@ from caravel.protocol.worker_messages import (
     RunningTasks,
     StoreToWorker,
 )
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from caravel.transport.addresses import join_address
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics

@@ -15,7 +15,7 @@ import caravel
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import ChangeMember
 from caravel.protocol.membership import MemberChange
-from caravel.store.probe import call_replica
+from caravel.store_client.probe import call_replica
 
 
 def main():

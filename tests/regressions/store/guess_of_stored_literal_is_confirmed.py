@@ -14,7 +14,7 @@ import caravel
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.graph.compiler import compile_outputs
 from caravel.protocol.blob_messages import FindBlobs
-from caravel.store.blobs.link import BlobLink
+from caravel.store_client.blobs.link import BlobLink
 
 
 async def is_stored(config, blob_id):

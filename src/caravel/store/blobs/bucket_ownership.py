@@ -28,9 +28,9 @@ from caravel.protocol.blob_messages import BucketClaim, DiskSpace, GetBucketClai
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId
 from caravel.store.blobs.host import BlobHost, LedgerView
-from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.object_storage import ObjectStorage, _translate_errors, open_bucket
 from caravel.store.snapshot_files import HISTORY_FILE_NAME
+from caravel.store_client.blobs.link import BlobLink
 from caravel.transport.addresses import split_address
 
 logger = logging.getLogger(__name__)

@@ -11,9 +11,9 @@ from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId
 from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.ledger import CollectBlobs
-from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.queues import DelayQueue
 from caravel.store.blobs.storage import is_valid_blob_id
+from caravel.store_client.blobs.link import BlobLink
 
 ORPHAN_DELAY_S = 600.0
 """How long an unreferenced upload is kept for the entry that will reference it."""

@@ -12,10 +12,10 @@ from caravel.protocol.blob_messages import Chunk, DiskSpace
 from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import BlobId, is_blob_intact
 from caravel.protocol.limits import MAX_TABLE_BLOB_SIZE
-from caravel.store.blobs.concurrency import CallBatcher, run_pipelined
 from caravel.store.blobs.files import BlobFiles, PartialFile
 from caravel.store.blobs.table import BlobTable
-from caravel.store.blobs.verification import check_blob
+from caravel.store_client.blobs.concurrency import CallBatcher, run_pipelined
+from caravel.store_client.blobs.verification import check_blob
 
 ResultT = TypeVar("ResultT")
 ArgumentsT = TypeVarTuple("ArgumentsT")

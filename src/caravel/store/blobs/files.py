@@ -22,8 +22,8 @@ from caravel.store.blobs.storage import (
     get_partition_name,
     parse_blob_names,
 )
-from caravel.store.blobs.verification import BlobVerifier
 from caravel.store.blobs.watcher import IN_DELETE, IN_MOVED_TO, ChangeWatcher
+from caravel.store_client.blobs.verification import BlobVerifier
 
 # A WAL sync queues behind the device's writes, so at most this much of a blob is among them.
 _MAX_WRITEBACK_SIZE = 4 * MIB

@@ -11,6 +11,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Iterator
 
 from caravel.protocol import limits
+from caravel.store_client.blobs.download import SizeRecorder
 from caravel.transport.flow_control.grant_window import GrantWindow
 from caravel.transport.flow_control.link_meter import LinkMeter
 
@@ -21,9 +22,6 @@ _MAX_UPLOAD_DELAY_S = 300.0
 _BACKGROUND_DELAY_S = 2 * _MAX_UPLOAD_DELAY_S
 _OVERDUE_REPAIR_DELAY_S = 100.0
 _MAX_PATH_SIZE = 6 * limits.MIB
-
-SizeRecorder = Callable[[int], object]
-"""Takes the number of bytes that arrived."""
 
 
 @dataclasses.dataclass(eq=False, slots=True)

@@ -35,11 +35,11 @@ from caravel.protocol.limits import (
     MAX_MULTIPART_UPLOAD_COUNT,
     MIB,
 )
-from caravel.store.blobs.bucket_upload import put_object
-from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.storage import FORMAT_VERSION, get_partition_name, parse_blob_names
-from caravel.store.blobs.verification import BlobVerifier, check_blob
+from caravel.store_client.blobs.bucket_upload import put_object
+from caravel.store_client.blobs.concurrency import run_pipelined
+from caravel.store_client.blobs.verification import BlobVerifier, check_blob
 
 try:
     from obstore import sign_async

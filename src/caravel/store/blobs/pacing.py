@@ -12,7 +12,7 @@ from caravel.protocol.blob_messages import BlobsSaved, FindBlobs
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.limits import MAX_BLOB_BATCH_COUNT, MAX_BLOB_TOMBSTONE_COUNT
 from caravel.store.blobs.host import LedgerView
-from caravel.store.blobs.link import BlobLink
+from caravel.store_client.blobs.link import BlobLink
 
 MAX_UNSWEPT_EPOCH_COUNT = MAX_BLOB_TOMBSTONE_COUNT // MAX_BLOB_BATCH_COUNT // 4
 _POLL_INTERVAL_S = 0.1

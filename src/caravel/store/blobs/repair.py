@@ -11,14 +11,14 @@ from collections.abc import Callable, Collection, Coroutine
 from caravel.protocol.errors import BlobMissingError, CaravelError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, MAX_BLOB_BATCH_COUNT, MAX_BLOB_QUEUE_LENGTH
-from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.disk_storage import DiskStorage
-from caravel.store.blobs.download import ReplicaDownload
 from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.host import BlobHost
-from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.link_scheduler import LinkScheduler
 from caravel.store.blobs.queues import DelayQueue
+from caravel.store_client.blobs.concurrency import run_pipelined
+from caravel.store_client.blobs.download import ReplicaDownload
+from caravel.store_client.blobs.link import BlobLink
 
 logger = logging.getLogger(__name__)
 

@@ -20,13 +20,13 @@ from caravel.store.blobs.collector import BlobCollector
 from caravel.store.blobs.disk_storage import DiskStorage
 from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX
-from caravel.store.blobs.link import MAX_SILENCE_S, BlobLink
 from caravel.store.blobs.link_scheduler import Flow, LinkScheduler
 from caravel.store.blobs.reader import BlobReader
-from caravel.store.blobs.sending import ReplicaUpload
 from caravel.store.blobs.storage import BlobStorage
 from caravel.store.blobs.uploads import IncomingUpload, RelaySource
 from caravel.store.read_tokens import create_read_token, may_read_blob
+from caravel.store_client.blobs.link import MAX_SILENCE_S, BlobLink
+from caravel.store_client.blobs.sending import ReplicaUpload
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Principal
 from caravel.transport.handshake import get_shard_channel

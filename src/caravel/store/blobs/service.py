@@ -18,7 +18,6 @@ from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.files import BlobFiles
 from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, CollectBlobs
-from caravel.store.blobs.link import BlobLink, LinkPool
 from caravel.store.blobs.link_scheduler import LinkScheduler
 from caravel.store.blobs.pacing import SweepPacer
 from caravel.store.blobs.queues import split_ids
@@ -27,6 +26,7 @@ from caravel.store.blobs.repair import BlobRepairer
 from caravel.store.blobs.server import BlobServer
 from caravel.store.blobs.storage import PARTITION_COUNT, BlobStorage
 from caravel.store.blobs.sweeper import BlobSweeper
+from caravel.store_client.blobs.link import BlobLink, LinkPool
 from caravel.transport.listener import Listener
 
 logger = logging.getLogger(__name__)

@@ -9,7 +9,7 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE
 from caravel.store.blobs.link_scheduler import Flow, LinkScheduler
 from caravel.store.blobs.storage import BlobStorage, BlobWriter
-from caravel.store.blobs.verification import VerifyingWriter
+from caravel.store_client.blobs.verification import VerifyingWriter
 
 
 class IncomingUpload:

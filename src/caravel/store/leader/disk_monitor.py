@@ -17,9 +17,9 @@ from caravel.protocol.identifiers import (
     get_blob_namespace,
 )
 from caravel.protocol.limits import MIB, MIN_FREE_COMMIT_DISK_SIZE
-from caravel.store.blobs.client import BlobClient
-from caravel.store.blobs.link import BlobLink
 from caravel.store.leader.admission import get_min_free_size
+from caravel.store_client.blobs.client import BlobClient
+from caravel.store_client.blobs.link import BlobLink
 from caravel.transport.credentials import Credentials
 
 MEASUREMENT_INTERVAL_S = 0.2

@@ -18,14 +18,18 @@ from caravel.protocol.errors import (
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, get_shard_index, parse_run_id
 from caravel.protocol.plan import Plan
 from caravel.protocol.ranges import MAX_DURATION_S, MAX_OUTPUT_SIZE
-from caravel.protocol.run_data_messages import ImportedOutput, ReuseTable, RunImports
+from caravel.protocol.run_data_messages import (
+    ImportedOutput,
+    ReuseTable,
+    RunImports,
+    list_stored_imports,
+)
+from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.tasks import BlobReceipt
-from caravel.store.blobs.client import BlobClient
 from caravel.store.read_tokens import create_output_token
-from caravel.store.runs.reports import list_stored_imports
-from caravel.store.runs.task_graph import TaskGraph
 from caravel.store.runs.task_reports import TokenIssuer
 from caravel.store.state import ShardState
+from caravel.store_client.blobs.client import BlobClient
 
 _Batch = dict[BlobId, ImportedOutput]
 

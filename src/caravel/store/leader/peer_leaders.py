@@ -12,8 +12,8 @@ from caravel.protocol.leader_messages import (
     LeaderMessage,
     LeaderReply,
 )
-from caravel.store.connection import ShardConnection
-from caravel.store.leader_link import LeaderLink
+from caravel.store_client.connection import ShardConnection
+from caravel.store_client.leader_link import LeaderLink
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Credentials
 from caravel.transport.handshake import get_shard_channel

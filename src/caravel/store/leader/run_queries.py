@@ -21,6 +21,7 @@ from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_LISTED_RUN_COUNT
 from caravel.protocol.pages import take_page
 from caravel.protocol.run_data_messages import WatchOutputs
+from caravel.protocol.task_graph import TaskGraph
 from caravel.raft.node import RaftNode
 from caravel.store.history.run_history import matches_query
 from caravel.store.leader.permissions import redact_run_info, require_reader
@@ -36,7 +37,6 @@ from caravel.store.leader.stalls import (
 from caravel.store.runs.record import RunRecord, decode_record
 from caravel.store.runs.reports import build_partial_result, build_run_info
 from caravel.store.runs.run import ActiveRun
-from caravel.store.runs.task_graph import TaskGraph
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
 

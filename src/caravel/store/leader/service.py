@@ -12,7 +12,6 @@ from caravel.protocol.leader_messages import AddressReport, LeaderMessage
 from caravel.protocol.limits import KIB
 from caravel.protocol.shard_map import ShardMap
 from caravel.raft.node import RaftNode
-from caravel.store.blobs.client import BlobClient
 from caravel.store.leader.address_exchange import AddressExchange
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
@@ -25,6 +24,7 @@ from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.upload_allowances import UploadAllowances
 from caravel.store.leader.worker_gateway import TICK_INTERVAL_S, WorkerGateway
 from caravel.store.state import BatchEffects, ShardState
+from caravel.store_client.blobs.client import BlobClient
 
 # Bounds the rate of elections when the disks of all replicas are full.
 FULL_DISK_TRANSFER_INTERVAL_S = 5.0

@@ -8,11 +8,11 @@ from collections.abc import Collection, Iterable
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate
 from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.tasks import STORE_UNREACHABLE_TYPE_NAME
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import RunRecord
 from caravel.store.runs.table import RunTable
-from caravel.store.runs.task_graph import TaskGraph
 
 MIN_STALL_AGE_S = 1.0
 MAX_INSPECTED_TASK_COUNT = 256

@@ -36,6 +36,7 @@ from caravel.protocol.package_versions import (
     select_package_versions,
 )
 from caravel.protocol.plan import USER_KEY_SIZE, Plan, TaskTemplate
+from caravel.protocol.plan_validation import validate_plan
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.run_data_limits import MAX_RERUN_REASON_COUNT
 from caravel.protocol.run_data_messages import RunImports
@@ -55,7 +56,6 @@ from caravel.store.leader.stalls import check_needs
 from caravel.store.runs.record import RunHeader, RunRecord, encode_record
 from caravel.store.runs.retry_records import checkpoint_mismatched_function
 from caravel.store.runs.task_reports import TokenIssuer
-from caravel.store.runs.validation import validate_plan
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
 

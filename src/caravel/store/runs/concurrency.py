@@ -8,9 +8,9 @@ import heapq
 from collections import defaultdict
 
 from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.task_graph import TaskGraph
 from caravel.store.runs.ownership import TaskOwnership
 from caravel.store.runs.record import RunRecord
-from caravel.store.runs.task_graph import TaskGraph
 
 
 class ConcurrencyLimiter:

@@ -5,14 +5,13 @@ from msgspec.structs import replace
 from caravel.protocol.errors import GraphTooLargeError, InvalidArgumentError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate
+from caravel.protocol.task_graph import AddedTask, Expansion, TaskGraph
 from caravel.protocol.tasks import OutputReference, TaskFailure
 from caravel.protocol.worker_messages import CommandResult, CommitTask
 from caravel.store.runs.attempts import abandon_task
-from caravel.store.runs.record import AddedTask, Expansion
 from caravel.store.runs.reuse import reuse_returned_tasks
 from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.seeds import assign_reuse_seeds
-from caravel.store.runs.task_graph import TaskGraph
 
 
 def commit_expansion(run: ActiveRun, command: CommitTask, graph: ReturnedGraph) -> CommandResult:

@@ -5,12 +5,13 @@ import operator
 import msgspec
 
 from caravel.protocol.client_messages import RerunReason, RunFailure, RunStatus, TaskLog
-from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.plan import Plan, unpack_indices
 from caravel.protocol.ranges import clamp_execution_times
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.run_data_messages import ReuseTable
 from caravel.protocol.structs import Record
+from caravel.protocol.task_graph import Expansion
 from caravel.protocol.tasks import OutputReference, TaskFailure
 from caravel.protocol.versions import remove_format_version
 
@@ -96,21 +97,6 @@ class Decline(Record):
 
     first_failure: TaskFailure
     worker_ids: dict[WorkerId, None]  # Unlike a set, this has the same order on every replica.
-
-
-class AddedTask(Record):
-    template_index: int
-    input_indices: list[int]
-    arguments: bytes
-    literal_blob_ids: list[BlobId]
-
-
-class Expansion(Record):
-    """A graph that a task returned. Its last task computes the value of `parent_index`."""
-
-    parent_index: int
-    tasks: list[AddedTask]
-    random_seeds: bytes = b""  # Those of the returned plan.
 
 
 class ReuseState(Record):

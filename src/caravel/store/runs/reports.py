@@ -1,7 +1,6 @@
 """Read-only views of a run record, finished or not."""
 
 import itertools
-from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -9,11 +8,11 @@ from caravel.protocol.client_messages import FunctionProgress, RunInfo, RunResul
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.limits import MAX_REPORTED_FUNCTION_COUNT
 from caravel.protocol.plan import unpack_indices
-from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.run_metadata import add_python_version
+from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.task_warnings import find_warning_lines
 from caravel.store.runs.record import FaultCounts, RunRecord
-from caravel.store.runs.task_graph import TaskGraph
 from caravel.store.runs.usage import compute_run_usage
 
 
@@ -94,11 +93,6 @@ def list_blob_ids(record: RunRecord) -> list[BlobId]:
         *[item.get_blob_id(run_id) for item in record.outputs if item and item.is_stored],
         *list_stored_imports(itertools.chain.from_iterable(table.values())),
     ]
-
-
-def list_stored_imports(outputs: Iterable[ImportedOutput]) -> dict[BlobId, ImportedOutput]:
-    stored_outputs = (output for output in outputs if output.reference.is_stored)
-    return {output.reference.get_blob_id(output.run_id): output for output in stored_outputs}
 
 
 def list_logs(record: RunRecord) -> list[TaskLog]:

@@ -8,8 +8,8 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from caravel.store.runs.record import Expansion, RunRecord
-from caravel.store.runs.task_graph import TaskGraph
+from caravel.protocol.task_graph import Expansion, TaskGraph
+from caravel.store.runs.record import RunRecord
 
 
 def checkpoint_mismatched_function(record: RunRecord) -> RunRecord:

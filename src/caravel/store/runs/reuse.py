@@ -7,14 +7,14 @@ task reads is restored with its committed digest, so no result combines two outp
 from msgspec.structs import replace
 
 from caravel.protocol.plan import ReturnedGraph
+from caravel.protocol.reuse_matching import match_tasks, select_reused_outputs
 from caravel.protocol.run_data_messages import ImportedOutput, RunImports
+from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.tasks import OutputReference
 from caravel.store.runs.lineage import expect_restores
-from caravel.store.runs.matching import match_tasks, select_reused_outputs
 from caravel.store.runs.record import Commit, ReuseState, RunRecord
 from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.seeds import assign_reuse_seeds
-from caravel.store.runs.task_graph import TaskGraph
 
 
 def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:

@@ -36,7 +36,7 @@ class ApplyRules(FrozenRecord, frozen=True):
 
 
 CURRENT_RULES = ApplyRules(
-    version=4,
+    version=5,
     max_run_log_size=limits.MAX_TOTAL_RUN_LOG_SIZE,
     max_reported_function_count=limits.MAX_REPORTED_FUNCTION_COUNT,
     max_blob_tombstone_count=limits.MAX_BLOB_TOMBSTONE_COUNT,

@@ -10,6 +10,8 @@ from caravel.protocol import limits
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
 from caravel.protocol.identifiers import BlobId, WorkerId, build_output_blob_id, get_cpu_type
 from caravel.protocol.plan import TaskTemplate, list_seed_streams
+from caravel.protocol.run_data_messages import list_stored_imports
+from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, OutputsConsumed
 from caravel.store.runs.concurrency import ConcurrencyLimiter
@@ -17,8 +19,6 @@ from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.inline_sizes import InlineSizes
 from caravel.store.runs.ownership import TaskOwnership
 from caravel.store.runs.record import Commit, FaultCounts, ReuseState, RunRecord
-from caravel.store.runs.reports import list_stored_imports
-from caravel.store.runs.task_graph import TaskGraph
 
 
 class ActiveRun:

@@ -10,9 +10,9 @@ from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id, redact_blob_id
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.run_data_messages import ImportedOutput, TaskDefinition, TaskDefinitions
+from caravel.protocol.task_graph import TaskGraph
 from caravel.store.read_tokens import create_output_token
 from caravel.store.runs.record import RunRecord
-from caravel.store.runs.task_graph import TaskGraph
 
 TokenIssuer = Callable[[BlobId], bytes]
 

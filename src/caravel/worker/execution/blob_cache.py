@@ -13,7 +13,7 @@ from caravel.protocol.limits import (
 )
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import TaskSpec
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.local_store import LocalStore
 from caravel.worker.data.objects import ObjectKey, build_blob_key

@@ -9,9 +9,9 @@ from caravel.protocol.errors import BlobMissingError, CaravelError
 from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
 from caravel.protocol.limits import MAX_EXCLUDED_WORKER_COUNT
 from caravel.protocol.tasks import STORE_UNREACHABLE_TYPE_NAME, TaskFailure, TaskSpec
-from caravel.store.blobs.client import BlobClient
-from caravel.store.blobs.download import ReplicaDownload
-from caravel.store.blobs.link import BlobLink
+from caravel.store_client.blobs.client import BlobClient
+from caravel.store_client.blobs.download import ReplicaDownload
+from caravel.store_client.blobs.link import BlobLink
 
 PROBE_TIMEOUT_S = 5.0
 

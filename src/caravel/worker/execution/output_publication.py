@@ -15,7 +15,7 @@ from caravel.protocol.tasks import (
     TaskOutput,
     TaskSpec,
 )
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from caravel.worker.data.local_store import LocalStore
 from caravel.worker.execution.blob_faults import (
     BlobFaultDetector,

@@ -5,7 +5,7 @@ from caravel.protocol.identifiers import (
     get_shard_index,
 )
 from caravel.protocol.tasks import TaskOutput, TaskSpec
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from caravel.worker.data.local_store import LocalStore
 from caravel.worker.execution.returned_graphs import select_new_blobs
 

@@ -6,8 +6,8 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import MAX_PLAN_SIZE, MIB
 from caravel.protocol.plan import ReturnedGraph, pack_indices
+from caravel.protocol.plan_validation import validate_plan
 from caravel.protocol.tasks import TaskSpec
-from caravel.store.runs.validation import validate_plan
 
 _decode_parts = msgspec.msgpack.Decoder(tuple[msgspec.Raw, dict[BlobId, memoryview]]).decode
 _decode_graph = msgspec.msgpack.Decoder(ReturnedGraph).decode

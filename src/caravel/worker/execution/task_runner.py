@@ -25,7 +25,7 @@ from caravel.protocol.tasks import (
     TaskOutput,
     TaskSpec,
 )
-from caravel.store.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient
 from caravel.transport.credentials import Credentials
 from caravel.transport.listener import Listener
 from caravel.worker.data.arena import round_to_pages

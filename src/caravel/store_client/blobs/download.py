@@ -19,13 +19,15 @@ from caravel.protocol.limits import (
     BLOB_CHUNK_SIZE,
     BLOB_WINDOW_CHUNK_COUNT,
 )
-from caravel.store.blobs.concurrency import run_pipelined
-from caravel.store.blobs.link import BlobLink
-from caravel.store.blobs.link_scheduler import SizeRecorder
-from caravel.store.blobs.verification import BlobVerifier
+from caravel.store_client.blobs.concurrency import run_pipelined
+from caravel.store_client.blobs.link import BlobLink
+from caravel.store_client.blobs.verification import BlobVerifier
 
 _MADV_POPULATE_WRITE = 23
 _DISK_TIMEOUT_FACTOR = 4  # Like the silence timeout, it grows with each round over the replicas.
+
+SizeRecorder = Callable[[int], object]
+"""Takes the number of bytes that arrived."""
 
 
 class ReplicaDownload:

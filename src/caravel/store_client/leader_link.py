@@ -11,7 +11,7 @@ from typing import Any
 from caravel.protocol.client_messages import MembershipVersion, Redirect
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.limits import MAX_FRAME_SIZE
-from caravel.store.standby import StandbyConnection
+from caravel.store_client.standby import StandbyConnection
 from caravel.transport.connection import Connection, open_connection
 from caravel.transport.credentials import Credentials
 from caravel.transport.framing import FrameError

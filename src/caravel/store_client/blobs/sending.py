@@ -12,8 +12,8 @@ from caravel.protocol.errors import BlobTransferError, SharedBlobStorageError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, KIB, MAX_BLOB_BATCH_COUNT
 from caravel.protocol.tasks import BlobReceipt
-from caravel.store.blobs.concurrency import cancel_tasks, run_pipelined
-from caravel.store.blobs.link import BlobLink
+from caravel.store_client.blobs.concurrency import cancel_tasks, run_pipelined
+from caravel.store_client.blobs.link import BlobLink
 
 Batch = dict[BlobId, memoryview]
 """Small blobs that together fit in one chunk. They are sent without a grant."""

@@ -21,11 +21,11 @@ from caravel.protocol.errors import (
 from caravel.protocol.identifiers import BlobId, RunId, get_shard_index, is_output_blob
 from caravel.protocol.limits import MAX_DIRECT_BUCKET_UPLOAD_SIZE
 from caravel.protocol.tasks import BlobReceipt
-from caravel.store.blobs.concurrency import run_pipelined
-from caravel.store.blobs.download import ReplicaDownload
-from caravel.store.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink, LinkPool
-from caravel.store.blobs.majority_upload import MAX_UNRELAYED_SIZE, Lag, MajorityUpload
-from caravel.store.blobs.sending import (
+from caravel.store_client.blobs.concurrency import run_pipelined
+from caravel.store_client.blobs.download import ReplicaDownload
+from caravel.store_client.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink, LinkPool
+from caravel.store_client.blobs.majority_upload import MAX_UNRELAYED_SIZE, Lag, MajorityUpload
+from caravel.store_client.blobs.sending import (
     MAX_BATCHED_BLOB_SIZE,
     MAX_UNCONDITIONAL_BATCH_SIZE,
     BufferSource,
@@ -254,7 +254,7 @@ class BlobClient:
 
     async def _put_object(self, url: str, source: BufferSource) -> bool:
         # Imported here because most clusters need no HTTP client.
-        from caravel.store.blobs.bucket_upload import put_object
+        from caravel.store_client.blobs.bucket_upload import put_object
 
         try:
             if not await put_object(url, source.blob_id, source.data):

@@ -10,9 +10,9 @@ from caravel.protocol.blob_messages import Ping
 from caravel.protocol.errors import BlobTransferError, SharedBlobStorageError
 from caravel.protocol.limits import MIB
 from caravel.protocol.tasks import BlobReceipt
-from caravel.store.blobs.concurrency import cancel_tasks
-from caravel.store.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink
-from caravel.store.blobs.sending import BufferSource, ReplicaUpload, UploadPart
+from caravel.store_client.blobs.concurrency import cancel_tasks
+from caravel.store_client.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink
+from caravel.store_client.blobs.sending import BufferSource, ReplicaUpload, UploadPart
 
 # Calls its second argument with the link of a replica index until that succeeds.
 Retrier = Callable[[int, Callable[[BlobLink], Awaitable[BlobReceipt]]], Awaitable[BlobReceipt]]

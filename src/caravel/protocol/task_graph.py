@@ -5,7 +5,23 @@ from collections.abc import Callable, Sequence
 
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.plan import Plan, TaskTemplate, build_task_seed, unpack_indices
-from caravel.store.runs.record import AddedTask, Expansion
+from caravel.protocol.structs import Record
+
+
+class AddedTask(Record):
+    template_index: int
+    input_indices: list[int]
+    arguments: bytes
+    literal_blob_ids: list[BlobId]
+
+
+class Expansion(Record):
+    """A graph that a task returned. Its last task computes the value of `parent_index`."""
+
+    parent_index: int
+    tasks: list[AddedTask]
+    random_seeds: bytes = b""  # Those of the returned plan.
+    group_indices: list[int] = []  # By item of `tasks`, from the returned plan. See `Plan`.
 
 
 class TaskGraph:

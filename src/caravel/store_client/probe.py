@@ -14,7 +14,7 @@ from caravel.protocol.client_messages import (
     Request,
     StoreToClient,
 )
-from caravel.store.connection import decode_error
+from caravel.store_client.connection import decode_error
 from caravel.transport.connection import open_connection
 from caravel.transport.credentials import Credentials
 

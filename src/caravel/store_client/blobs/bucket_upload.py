@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, MAX_CONCURRENT_BUCKET_UPLOADS
-from caravel.store.blobs.verification import BlobVerifier
+from caravel.store_client.blobs.verification import BlobVerifier
 
 _SILENCE_TIMEOUT_S = 20.0  # A slow bucket is no faster through a replica.
 

@@ -7,7 +7,7 @@ import hashlib
 from collections.abc import Iterable, Mapping, Sequence
 
 from caravel.protocol.run_data_messages import ImportedOutput, ReuseTable
-from caravel.store.runs.task_graph import TaskGraph
+from caravel.protocol.task_graph import TaskGraph
 
 
 def compute_signature(call_key: bytes, input_digests: Iterable[bytes]) -> bytes:

@@ -27,7 +27,7 @@ from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_PENDING_REQUEST_COUNT, MAX_SUBMISSION_SIZE
 from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.protocol.shard_map import ShardMap
-from caravel.store.leader_link import LeaderLink
+from caravel.store_client.leader_link import LeaderLink
 from caravel.transport.credentials import Credentials
 from caravel.transport.framing import FrameError
 from caravel.transport.handshake import get_shard_channel
