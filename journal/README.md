@@ -8,7 +8,7 @@ entry's name.
 
 Each file `bugs/ID-name.md` records one bug: who found it, its cause, the fix with its failed attempts and its cost, and its test. The testers and
 the authors of the fixes were models. IDs with K were known at the release of 0.4.0. Those from N240 on were found by testing the fixes, and many are
-regressions that a fix caused. A section "Given up" has the attempt or the proof, and "Still open" marks a bug with a fix left to try. The README lists the [open ones](../README.md#known-issues).
+regressions that a fix caused. A section "Given up" has the attempt or the proof, and "Still open" marks a bug with a fix left to try. The docs list the [open ones](../docs/known-issues.md).
 
 - [cost-of-fixes-0.5](cost-of-fixes-0.5.md): The main job before and after all fixes.
 
