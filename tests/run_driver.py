@@ -4,6 +4,7 @@ import itertools
 
 from msgspec.structs import replace
 
+from caravel.graph.partition.merging import partition_graph
 from caravel.protocol.identifiers import (
     compute_content_blob_id,
     generate_retry_run_id,
@@ -35,6 +36,7 @@ def build_plan(inputs, task_templates=None, output_indices=None):
             successors[input_index].append(task_index)
     sink_indices = [index for index, row in enumerate(successors) if not row]
     empty_rows = _pack_rows([[] for _ in inputs])
+    slot_counts = [template.cpu_count for template in task_templates]
     return Plan(
         len(inputs),
         templates,
@@ -48,6 +50,7 @@ def build_plan(inputs, task_templates=None, output_indices=None):
         inline_blobs={},
         stored_blob_ids=list(dict.fromkeys(template.function_blob_id for template in templates)),
         metadata=b"",
+        group_indices=pack_indices(partition_graph(inputs, successors, slot_counts)),
     )
 
 

@@ -20,6 +20,7 @@ from caravel.graph.metadata import (
 )
 from caravel.graph.nodes import NODE_TEXT_SUFFIX, Binding, Node, task
 from caravel.graph.options import validate_environment_variables
+from caravel.graph.partition.merging import partition_graph
 from caravel.graph.run_outputs import find_output_sources
 from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import (
@@ -212,10 +213,13 @@ def build_plan(
     literal_blob_ids = [blobs.add_blob(bytes(blob)) for blob in graph.literal_blobs]
     _add_function_literals(graph, functions, literal_blob_ids, blobs)
     successor_indices = _list_successors(graph.input_indices)
+    task_template_indices = list(map(template_indices.__getitem__, functions.bindings))
+    slot_counts = [templates[index].cpu_count for index in task_template_indices]
+    group_indices = partition_graph(graph.input_indices, successor_indices, slot_counts)
     plan = Plan(
         task_count=len(graph.nodes),
         templates=templates,
-        template_indices=pack_indices(list(map(template_indices.__getitem__, functions.bindings))),
+        template_indices=pack_indices(task_template_indices),
         input_offsets=_pack_offsets(graph.input_indices),
         input_indices=_pack_rows(graph.input_indices),
         successor_offsets=_pack_offsets(successor_indices),
@@ -229,6 +233,7 @@ def build_plan(
         inline_blobs=blobs.inline_blobs,
         stored_blob_ids=list(blobs.stored_blobs),
         metadata=metadata,
+        group_indices=pack_indices(group_indices),
     )
     check_limit("plan_size", len(msgspec.msgpack.encode(plan)), limits.MAX_PLAN_SIZE)
     return plan

@@ -228,3 +228,7 @@ TEMPLATE_IMPORT_RETRY_DELAY_S = 600.0
 MAX_HEAP_OBJECT_SIZE = 64 * KIB
 # Spill files leave this much of their file system free, or 5% of it if that is less.
 SPILL_DISK_RESERVE_SIZE = 4 * GIB
+
+MAX_GROUP_WIDTH = 8  # The slots that the tasks of one group and one depth need together.
+# An output with more readers is a broadcast, and a task with more inputs is a wide join.
+MAX_NARROW_DEGREE = 16

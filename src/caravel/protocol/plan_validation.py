@@ -21,6 +21,8 @@ def validate_plan(plan: Plan) -> None:
             raise GraphTooLargeError(f"{name}={value} exceeds max_{name}={limit}")
     template_indices = _unpack_field(plan, "template_indices", len(plan.templates))
     _require(len(template_indices) == plan.task_count, "template_indices")
+    group_indices = _unpack_field(plan, "group_indices", plan.task_count)
+    _require(len(group_indices) in (0, plan.task_count), "group_indices")
     literal_indices = _unpack_field(plan, "literal_indices", len(plan.literal_blob_ids))
     _unpack_offsets(plan, "literal_offsets", len(literal_indices))
     _unpack_offsets(plan, "argument_offsets", len(plan.arguments))

@@ -42,6 +42,7 @@ class TaskGraph:
         self._literal_indices = unpack_indices(plan.literal_indices)
         self._added_tasks: dict[int, AddedTask] = {}
         self._added_seeds: dict[int, bytes] = {}
+        self._group_indices = array("I", plan.group_indices or range(plan.task_count))
         self._changed_successors: dict[int, Sequence[int]] = {}
         # Between the first task of a series of expansions and the last, which computes its value.
         self._result_indices: dict[int, int] = {}
@@ -55,6 +56,10 @@ class TaskGraph:
 
     def get_template(self, task_index: int) -> TaskTemplate:
         return self._plan.templates[self._template_indices[task_index]]
+
+    def get_group_index(self, task_index: int) -> int:
+        """Groups are distinct across returned graphs. A stored plan of 0.5.0 has one per task."""
+        return self._group_indices[task_index]
 
     def get_inputs(self, task_index: int) -> Sequence[int]:
         offsets = self._input_offsets
@@ -109,6 +114,11 @@ class TaskGraph:
         return self._result_indices.get(origin_index, origin_index)
 
     def add_expansion(self, expansion: Expansion) -> None:
+        start_index, run_groups = len(self._template_indices), dict[int, int]()
+        for group_index in expansion.group_indices or range(len(expansion.tasks)):
+            self._group_indices.append(
+                run_groups.setdefault(group_index, start_index + len(run_groups))
+            )
         for position, task in enumerate(expansion.tasks):
             task_index = len(self._template_indices)
             self._added_seeds[task_index] = build_task_seed(expansion.random_seeds, position)

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from caravel.protocol.errors import GraphTooLargeError, InvalidArgumentError
 from caravel.protocol.identifiers import BlobId
-from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate
+from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate, unpack_indices
 from caravel.protocol.task_graph import AddedTask, Expansion, TaskGraph
 from caravel.protocol.tasks import OutputReference, TaskFailure
 from caravel.protocol.worker_messages import CommandResult, CommitTask
@@ -155,7 +155,12 @@ def _convert_graph(
         tasks.append(
             AddedTask(template_indices[key], input_indices, *plan_graph.get_arguments(index))
         )
-    return Expansion(parent_index, tasks, graph.plan.random_seeds), run_indices
+    group_indices = [
+        group_index
+        for index, group_index in enumerate(unpack_indices(graph.plan.group_indices))
+        if index not in graph.input_positions
+    ]
+    return Expansion(parent_index, tasks, graph.plan.random_seeds, group_indices), run_indices
 
 
 def _add_template(run: ActiveRun, template: TaskTemplate, parent: TaskTemplate) -> int:

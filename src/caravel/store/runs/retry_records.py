@@ -8,7 +8,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from caravel.protocol.task_graph import Expansion, TaskGraph
+from caravel.protocol.task_graph import TaskGraph
 from caravel.store.runs.record import RunRecord
 
 
@@ -86,7 +86,7 @@ def _remove_discarded_expansions(record: RunRecord) -> None:
             for task in expansion.tasks
         ]
         parent_index = new_indices[expansion.parent_index]
-        expansions.append(Expansion(parent_index, tasks, expansion.random_seeds))
+        expansions.append(replace(expansion, parent_index=parent_index, tasks=tasks))
     record.expansions = expansions
     record.outputs = [
         (output := record.outputs[old_index]) and replace(output, task_index=new_index)
