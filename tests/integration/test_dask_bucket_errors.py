@@ -9,7 +9,7 @@ import obstore.store
 import pytest
 import zarr
 
-from caravel.graph import dask_bucket_writes
+from caravel.graph.dask_adapter import bucket_writes
 from tests.integration.test_dask_storage import write_column
 
 CHUNK_PATH = "/maps/unsupported/c/0/0"  # An error message has the URL, which is not the response.
@@ -60,7 +60,7 @@ class BucketHandler(http.server.BaseHTTPRequestHandler):
 
 @pytest.fixture
 def server(monkeypatch):
-    monkeypatch.setattr(dask_bucket_writes, "_CONFLICT_DELAY_S", 0)
+    monkeypatch.setattr(bucket_writes, "_CONFLICT_DELAY_S", 0)
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), BucketHandler) as server:
         server.objects, server.concurrent_writes, server.errors = {}, {}, []
         server.unconditional_put_count = 0

@@ -67,7 +67,7 @@ def test_repeat_after_the_write_does_not_read_again(client, tmp_path):
     paths = create_files(tmp_path)
     writes = build_update(tmp_path).to_csv(paths, index=False, compute=False)
     # Without the marker's barrier, the successor is in the write's task, and repeats it.
-    with mock.patch("caravel.graph.dask_barriers._is_user_function", return_value=False):
+    with mock.patch("caravel.graph.dask_adapter.barriers._is_user_function", return_value=False):
         run = client.submit(list(map(dask.delayed(fail_once), writes)))
     run.result(TIMEOUT_S)
     assert read_files(paths) == {"value\n1\n"}

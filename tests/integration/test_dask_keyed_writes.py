@@ -145,7 +145,7 @@ def test_successor_of_an_emptied_target_is_not_repeated(client, tmp_path, kind):
 
 
 def test_dataset_is_written_again_without_birth_times(client, tmp_path, monkeypatch):
-    monkeypatch.setattr("caravel.graph.dask_overwrites.read_birth_time", lambda path: None)
+    monkeypatch.setattr("caravel.graph.dask_adapter.overwrites.read_birth_time", lambda path: None)
     for _ in range(2):
         run = run_with_key(client, write := build_write("dataset", tmp_path), tmp_path)
         assert run_with_key(client, write, tmp_path).id == run.id
@@ -154,7 +154,7 @@ def test_dataset_is_written_again_without_birth_times(client, tmp_path, monkeypa
 
 @pytest.mark.xfail(strict=True, reason="N537: an emptied Parquet directory needs a birth time")
 def test_parquet_is_written_again_without_birth_times(client, tmp_path, monkeypatch):
-    monkeypatch.setattr("caravel.graph.dask_overwrites.read_birth_time", lambda path: None)
+    monkeypatch.setattr("caravel.graph.dask_adapter.overwrites.read_birth_time", lambda path: None)
     for _ in range(2):
         run_with_key(client, build_write("parquet", tmp_path), tmp_path)
     assert read_total("parquet", tmp_path) == 4
@@ -163,8 +163,8 @@ def test_parquet_is_written_again_without_birth_times(client, tmp_path, monkeypa
 def test_region_without_chunks_is_not_written_again_without_file_times(
     client, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr("caravel.graph.dask_overwrites.read_birth_time", lambda path: None)
-    monkeypatch.setattr("caravel.graph.dask_overwrites._is_older_array", lambda *_: False)
+    monkeypatch.setattr("caravel.graph.dask_adapter.overwrites.read_birth_time", lambda path: None)
+    monkeypatch.setattr("caravel.graph.dask_adapter.overwrites._is_older_array", lambda *_: False)
     target = zarr.open_array(tmp_path, mode="w", shape=4, chunks=2)
     write = da.store(da.ones(2), target, False, (slice(0, 2),), compute=False)
     run = run_with_key(client, write, tmp_path)

@@ -15,7 +15,7 @@ import xarray as xr
 from dask.utils_test import GetFunctionTestMixin
 
 import caravel
-from caravel.graph.dask_adapter import compile_dask_graph
+from caravel.graph.dask_adapter.compiler import compile_dask_graph
 from caravel.protocol import limits
 
 

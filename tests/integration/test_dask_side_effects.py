@@ -12,7 +12,7 @@ import xarray as xr
 import zarr
 
 import caravel
-from caravel.graph.dask_adapter import compile_dask_graph
+from caravel.graph.dask_adapter.compiler import compile_dask_graph
 
 
 @pytest.fixture(autouse=True)

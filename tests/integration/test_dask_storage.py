@@ -25,9 +25,9 @@ import zarr
 from fsspec.implementations.local import LocalFileSystem
 
 import caravel
-from caravel.graph.dask_adapter import compile_dask_graph
-from caravel.graph.dask_locations import Location, locate_path
-from caravel.graph.dask_runtime import store_chunk
+from caravel.graph.dask_adapter.compiler import compile_dask_graph
+from caravel.graph.dask_adapter.locations import Location, locate_path
+from caravel.graph.dask_adapter.runtime import store_chunk
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import deserialize_value, serialize_value
 

@@ -18,8 +18,8 @@ import pydantic
 import pytest
 
 import caravel
-from caravel.graph import dask_item_history
-from caravel.graph.dask_iterators import materialize_iterators
+from caravel.graph.dask_adapter import item_history
+from caravel.graph.dask_adapter.iterators import materialize_iterators
 
 TABLE = pd.DataFrame({"area": range(4)})
 
@@ -108,8 +108,8 @@ def test_shared_array_is_not_compared_at_each_yield(monkeypatch):
         comparisons.append(None)
         return has_equal_bytes(*buffers)
 
-    has_equal_bytes, comparisons, mask = dask_item_history._has_equal_bytes, [], np.ones(2**17)
-    monkeypatch.setattr(dask_item_history, "_has_equal_bytes", compare_bytes)
+    has_equal_bytes, comparisons, mask = item_history._has_equal_bytes, [], np.ones(2**17)
+    monkeypatch.setattr(item_history, "_has_equal_bytes", compare_bytes)
     assert all(item[1] is mask for item in materialize_iterators((x, mask) for x in range(100)))
     assert len(comparisons) < 5
 

@@ -34,7 +34,8 @@ pytestmark = pytest.mark.skipif(
 def submit_plan(client, monkeypatch, plan, blobs):
     graph = CompiledGraph(msgspec.msgpack.decode(plan, type=Plan), blobs)
     monkeypatch.setattr(
-        "caravel.graph.dask_collections.compile_submission", lambda outputs, *_: (graph, outputs)
+        "caravel.graph.dask_adapter.collections.compile_submission",
+        lambda outputs, *_: (graph, outputs),
     )
     return client.submit(None)
 

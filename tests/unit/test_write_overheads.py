@@ -8,8 +8,8 @@ import pytest
 
 import caravel
 from caravel import staged_writes
-from caravel.graph import dask_editing
-from caravel.graph.dask_collections import compile_submission
+from caravel.graph.dask_adapter import editing
+from caravel.graph.dask_adapter.collections import compile_submission
 
 CHUNK_COUNT = 50
 
@@ -30,7 +30,7 @@ def test_writer_does_not_wait_for_another_commit(tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N414: each check visits all tasks")
 def test_compilation_of_a_write_searches_each_task_at_most_twice(tmp_path):
     write = da.ones(CHUNK_COUNT, chunks=1).to_zarr(tmp_path / "map.zarr", compute=False)
-    function = dask_editing._iterate_own_operands
-    with mock.patch.object(dask_editing, "_iterate_own_operands", wraps=function) as search_task:
+    function = editing._iterate_own_operands
+    with mock.patch.object(editing, "_iterate_own_operands", wraps=function) as search_task:
         compile_submission(write, None)
     assert search_task.call_count <= 2 * CHUNK_COUNT

@@ -45,7 +45,7 @@ from caravel.protocol.usage_messages import ListUsage, UserUsage, merge_usage
 
 if TYPE_CHECKING:
     from caravel.graph.compiler import CompiledGraph
-    from caravel.graph.dask_adapter import CompiledDaskGraph
+    from caravel.graph.dask_adapter.compiler import CompiledDaskGraph
 
 _CHANGED_TARGET_MESSAGE = (
     "Check the target first: while this graph was built, mode='w' or overwrite=True has emptied "
@@ -100,7 +100,7 @@ class AsyncClient:
         shared: bool = False,
         reuse: RunHandle | str | None = None,
     ) -> AsyncRun:
-        from caravel.graph.dask_collections import compile_submission, has_collections
+        from caravel.graph.dask_adapter.collections import compile_submission, has_collections
         from caravel.graph.sent_generators import record_sent_generators
         from caravel.serialization.random_seeds import task_seeder
 
@@ -142,7 +142,7 @@ class AsyncClient:
     async def submit_compiled(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
         """A Dask graph's markers are removed unless a new run may need them."""
         from caravel.client.keyed_rewrites import rewrite_emptied_targets
-        from caravel.graph.dask_directories import remove_markers
+        from caravel.graph.dask_adapter.directories import remove_markers
 
         marker_paths = getattr(graph, "marker_paths", ())
         has_targets = bool(getattr(graph, "write_targets", None))

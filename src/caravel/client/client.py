@@ -96,7 +96,7 @@ class Client:
         executes only on the workers of `pool`. With `shared`, every user may read it. A task that
         equals one of the run `reuse` takes its durable output, and does not execute.
         """
-        from caravel.graph.dask_collections import compile_submission
+        from caravel.graph.dask_adapter.collections import compile_submission
         from caravel.graph.sent_generators import record_sent_generators
 
         options = SubmitOptions(
@@ -141,7 +141,7 @@ class Client:
         Dask's own `persist` calls this. Without a `name` or `idempotency_key`, the partitions are
         deleted when no collection refers to them, or this client is closed. `options` as `get`.
         """
-        from caravel.graph.dask_collections import persist_collections
+        from caravel.graph.dask_adapter.collections import persist_collections
 
         scheduler = functools.partial(self._compute_dask_graph, self._persisted_runs)
         result: T = persist_collections(collections, scheduler=scheduler, **options)
@@ -203,7 +203,7 @@ class Client:
         progress: bool = False,
         **options: Any,
     ) -> Any:
-        from caravel.graph.dask_version import require_supported_dask
+        from caravel.graph.dask_adapter.version import require_supported_dask
 
         require_supported_dask()
         # Imported here because Dask is optional.

@@ -18,10 +18,10 @@ from caravel.client.progress import ProgressCallback, open_progress_display
 from caravel.client.results import DownloadedResult
 from caravel.client.retention import RunRetention
 from caravel.client.run import CoroutineRunner
-from caravel.graph.dask_adapter import compile_dask_graph
-from caravel.graph.dask_client_steps import ClientSteps
-from caravel.graph.dask_directories import remove_markers
-from caravel.graph.dask_partitions import PartitionTask, PersistedPartition
+from caravel.graph.dask_adapter.client_steps import ClientSteps
+from caravel.graph.dask_adapter.compiler import compile_dask_graph
+from caravel.graph.dask_adapter.directories import remove_markers
+from caravel.graph.dask_adapter.partitions import PartitionTask, PersistedPartition
 from caravel.graph.metadata import load_result_shape
 from caravel.listing_caches import invalidate_listings
 from caravel.protocol import limits

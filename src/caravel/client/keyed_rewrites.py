@@ -15,7 +15,7 @@ from caravel.protocol.errors import InvalidArgumentError, RunNotFoundError
 from caravel.protocol.identifiers import get_generation_time
 
 if TYPE_CHECKING:
-    from caravel.graph.dask_adapter import CompiledDaskGraph
+    from caravel.graph.dask_adapter.compiler import CompiledDaskGraph
 
 
 async def rewrite_emptied_targets(
@@ -36,7 +36,9 @@ async def rewrite_emptied_targets(
         if (run_id := await find_keyed_run(router, successor_options, deadline)) is None:
             break
         run = AsyncRun(router, run_id, is_repeat=True)
-    from caravel.graph.dask_overwrites import EarlierRun  # Most submissions have no Dask graph.
+    from caravel.graph.dask_adapter.overwrites import (
+        EarlierRun,  # Most submissions have no Dask graph.
+    )
 
     id_time = get_generation_time(run.id) + 1
     try:

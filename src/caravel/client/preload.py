@@ -5,4 +5,4 @@ That starts the observation of the client's context, so it must precede the user
 
 import caravel.client.results
 import caravel.client.submission
-import caravel.graph.dask_collections  # noqa: F401
+import caravel.graph.dask_adapter.collections  # noqa: F401

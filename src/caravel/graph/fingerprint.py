@@ -18,9 +18,9 @@ import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from caravel.graph.dask_directories import select_first
-from caravel.graph.dask_read_monitor import load_chunk
-from caravel.graph.dask_runtime import Step, run_steps
+from caravel.graph.dask_adapter.directories import select_first
+from caravel.graph.dask_adapter.read_monitor import load_chunk
+from caravel.graph.dask_adapter.runtime import Step, run_steps
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task, item_repeat_counts
 from caravel.protocol.errors import GraphError
@@ -386,7 +386,7 @@ class _GraphHasher(_BaseHasher):
 
 def _is_routing_function(function: object) -> bool:
     """Its module imports Dask, which is optional."""
-    shuffles = sys.modules.get("caravel.graph.dask_shuffles")
+    shuffles = sys.modules.get("caravel.graph.dask_adapter.shuffles")
     return shuffles is not None and function is shuffles.compute_routing_key
 
 

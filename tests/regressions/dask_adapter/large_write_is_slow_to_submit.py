@@ -11,7 +11,7 @@ import dask.array as da
 import numpy as np
 from _support import IS_CONTROL, start_value_client
 
-from caravel.graph.dask_steps import StepBuilder
+from caravel.graph.dask_adapter.steps import StepBuilder
 
 TIMEOUT_S = 120
 CHUNK_COUNT = 300
@@ -21,7 +21,9 @@ with start_value_client() as client:
     outputs = array if IS_CONTROL else array.to_zarr("map.zarr", compute=False)
     with (
         mock.patch("os.path.realpath", wraps=os.path.realpath) as resolve_path,
-        mock.patch("caravel.graph.dask_adapter.StepBuilder", wraps=StepBuilder) as create_builder,
+        mock.patch(
+            "caravel.graph.dask_adapter.compiler.StepBuilder", wraps=StepBuilder
+        ) as create_builder,
     ):
         client.submit(outputs, timeout=TIMEOUT_S).cancel()
 resolution_count = sum("map.zarr" in str(call) for call in resolve_path.call_args_list)

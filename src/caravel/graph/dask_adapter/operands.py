@@ -6,8 +6,13 @@ import os
 import types
 from typing import Any, NamedTuple
 
-from caravel.graph.dask_locations import Location, is_instance, locate_local_path, locate_path
-from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
+from caravel.graph.dask_adapter.locations import (
+    Location,
+    is_instance,
+    locate_local_path,
+    locate_path,
+)
+from caravel.graph.dask_adapter.partitions import PersistedPartition, remove_xarray_graphs
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.storage_objects import is_file_replaced
 from caravel.serialization.task_state.references import ReferenceCollector

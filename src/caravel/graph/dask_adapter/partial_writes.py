@@ -13,8 +13,8 @@ from pathlib import Path
 from typing import Any
 
 from caravel import staged_writes
-from caravel.graph.dask_locations import is_instance, is_zarr_array, locate_store
-from caravel.graph.dask_zarr import is_partial_write
+from caravel.graph.dask_adapter.locations import is_instance, is_zarr_array, locate_store
+from caravel.graph.dask_adapter.zarr import is_partial_write
 from caravel.task_hooks import task_hooks
 
 _MAX_ATTEMPT_COUNT = 10_000
@@ -31,7 +31,7 @@ def store_zarr_chunk(
     config = array.config if hasattr(array, "config") else array._config
     files: Any = None
     if has_bucket := _has_bucket_store(target):
-        from caravel.graph.dask_bucket_writes import ConditionalStore  # It imports Zarr.
+        from caravel.graph.dask_adapter.bucket_writes import ConditionalStore  # It imports Zarr.
 
         files = ConditionalStore(target.store)
     for _ in range(_MAX_ATTEMPT_COUNT):

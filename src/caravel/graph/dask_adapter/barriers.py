@@ -6,11 +6,11 @@ from typing import Any
 
 from dask._task_spec import Task, TaskRef
 
-from caravel.graph.dask_client_steps import find_client_stores
-from caravel.graph.dask_directories import DirectoryMarkers, remove_marker, select_first
-from caravel.graph.dask_editing import GraphEditor, select_ancestors
-from caravel.graph.dask_locations import locate_array
-from caravel.graph.dask_operands import (
+from caravel.graph.dask_adapter.client_steps import find_client_stores
+from caravel.graph.dask_adapter.directories import DirectoryMarkers, remove_marker, select_first
+from caravel.graph.dask_adapter.editing import GraphEditor, select_ancestors
+from caravel.graph.dask_adapter.locations import locate_array
+from caravel.graph.dask_adapter.operands import (
     FileWrite,
     OperandClassifier,
     OperandKind,

@@ -13,12 +13,12 @@ from dask.utils import key_split
 
 from caravel.garbage_collection import pause_garbage_collection
 from caravel.graph.compiler import CompiledGraph, compile_outputs
-from caravel.graph.dask_annotations import AnnotatedGraph, convert_annotations
-from caravel.graph.dask_barriers import add_marker_barriers, has_other_user_calls
-from caravel.graph.dask_client_steps import ClientSteps, extract_client_steps
-from caravel.graph.dask_concatenation import extract_concatenations
-from caravel.graph.dask_directories import create_markers, remove_markers
-from caravel.graph.dask_editing import (
+from caravel.graph.dask_adapter.annotations import AnnotatedGraph, convert_annotations
+from caravel.graph.dask_adapter.barriers import add_marker_barriers, has_other_user_calls
+from caravel.graph.dask_adapter.client_steps import ClientSteps, extract_client_steps
+from caravel.graph.dask_adapter.concatenation import extract_concatenations
+from caravel.graph.dask_adapter.directories import create_markers, remove_markers
+from caravel.graph.dask_adapter.editing import (
     Graph,
     GraphEditor,
     flatten_keys,
@@ -26,15 +26,15 @@ from caravel.graph.dask_editing import (
     map_keys,
     select_ancestors,
 )
-from caravel.graph.dask_locations import cache_array_locations
-from caravel.graph.dask_operands import OperandClassifier, is_writer_operand
-from caravel.graph.dask_overwrites import WriteTargets
-from caravel.graph.dask_partitions import PersistedPartition
-from caravel.graph.dask_runtime import run_steps
-from caravel.graph.dask_shuffles import replace_disk_shuffles
-from caravel.graph.dask_steps import LocalStepError, Register, SideEffects, StepBuilder
-from caravel.graph.dask_targets import add_target_check
-from caravel.graph.dask_updates import UpdatedReads, separate_updated_reads
+from caravel.graph.dask_adapter.locations import cache_array_locations
+from caravel.graph.dask_adapter.operands import OperandClassifier, is_writer_operand
+from caravel.graph.dask_adapter.overwrites import WriteTargets
+from caravel.graph.dask_adapter.partitions import PersistedPartition
+from caravel.graph.dask_adapter.runtime import run_steps
+from caravel.graph.dask_adapter.shuffles import replace_disk_shuffles
+from caravel.graph.dask_adapter.steps import LocalStepError, Register, SideEffects, StepBuilder
+from caravel.graph.dask_adapter.targets import add_target_check
+from caravel.graph.dask_adapter.updates import UpdatedReads, separate_updated_reads
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
 from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions

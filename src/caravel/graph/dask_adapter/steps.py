@@ -6,22 +6,22 @@ from typing import Any
 
 from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
-from caravel.graph.dask_directories import DirectoryMarkers, require_marker
-from caravel.graph.dask_editing import select_ancestors, unpack_call
-from caravel.graph.dask_locations import is_zarr_array, locate_array
-from caravel.graph.dask_operands import (
+from caravel.graph.dask_adapter.directories import DirectoryMarkers, require_marker
+from caravel.graph.dask_adapter.editing import select_ancestors, unpack_call
+from caravel.graph.dask_adapter.locations import is_zarr_array, locate_array
+from caravel.graph.dask_adapter.operands import (
     FileWrite,
     OperandClassifier,
     OperandKind,
     find_file_write,
     is_parquet_writer,
 )
-from caravel.graph.dask_overwrites import WriteTargets
-from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
-from caravel.graph.dask_runtime import Step, is_process_local_store, store_chunk
-from caravel.graph.dask_shuffles import stabilize_grouper
-from caravel.graph.dask_updates import iterate_parts
-from caravel.graph.dask_zarr import ZarrWrites, is_unlocked_zarr_write
+from caravel.graph.dask_adapter.overwrites import WriteTargets
+from caravel.graph.dask_adapter.partitions import PersistedPartition, remove_xarray_graphs
+from caravel.graph.dask_adapter.runtime import Step, is_process_local_store, store_chunk
+from caravel.graph.dask_adapter.shuffles import stabilize_grouper
+from caravel.graph.dask_adapter.updates import iterate_parts
+from caravel.graph.dask_adapter.zarr import ZarrWrites, is_unlocked_zarr_write
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node
 from caravel.protocol.errors import GraphError

@@ -8,7 +8,7 @@ from dask._expr import ProhibitReuse
 from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef, _execute_subgraph
 from dask.utils import apply, key_split
 
-from caravel.graph.dask_operands import is_orc_writer
+from caravel.graph.dask_adapter.operands import is_orc_writer
 from caravel.protocol.errors import GraphError, UnknownKeyError
 
 Graph = dict[Any, GraphNode]

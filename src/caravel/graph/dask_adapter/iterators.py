@@ -7,7 +7,7 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
-from caravel.graph.dask_item_history import ItemHistory, has_same_items, is_record_class
+from caravel.graph.dask_adapter.item_history import ItemHistory, has_same_items, is_record_class
 from caravel.serialization.instances import set_raw_attributes
 from caravel.serialization.task_state.state_reducers import collect_attributes
 

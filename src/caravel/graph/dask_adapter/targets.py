@@ -5,10 +5,10 @@ from typing import Any
 
 from dask._task_spec import GraphNode, List, Task, TaskRef
 
-from caravel.graph.dask_directories import select_first
-from caravel.graph.dask_editing import GraphEditor, select_ancestors
-from caravel.graph.dask_operands import OperandClassifier, OperandKind
-from caravel.graph.dask_zarr import check_zarr_writes
+from caravel.graph.dask_adapter.directories import select_first
+from caravel.graph.dask_adapter.editing import GraphEditor, select_ancestors
+from caravel.graph.dask_adapter.operands import OperandClassifier, OperandKind
+from caravel.graph.dask_adapter.zarr import check_zarr_writes
 
 
 def add_target_check(editor: GraphEditor, classifier: OperandClassifier) -> bool:

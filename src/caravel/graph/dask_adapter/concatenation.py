@@ -9,9 +9,9 @@ from typing import Any
 
 from dask.highlevelgraph import HighLevelGraph
 
-from caravel.graph.dask_client_steps import ClientSteps
-from caravel.graph.dask_editing import Graph, GraphEditor
-from caravel.graph.dask_operands import get_qualified_name
+from caravel.graph.dask_adapter.client_steps import ClientSteps
+from caravel.graph.dask_adapter.editing import Graph, GraphEditor
+from caravel.graph.dask_adapter.operands import get_qualified_name
 from caravel.protocol import dask_limits
 
 

@@ -17,8 +17,8 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from caravel.birth_times import read_birth_time
-from caravel.graph.dask_locations import Location, is_instance, locate_array
-from caravel.graph.dask_zarr import list_chunk_indices
+from caravel.graph.dask_adapter.locations import Location, is_instance, locate_array
+from caravel.graph.dask_adapter.zarr import list_chunk_indices
 from caravel.listing_caches import invalidate_listings
 
 _REQUEST_BATCH_SIZE = 64

@@ -15,18 +15,18 @@ from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from dask.order import order
 from dask.sizeof import sizeof
 
-from caravel.graph.dask_editing import Graph, GraphEditor, map_keys, select_ancestors
-from caravel.graph.dask_locations import is_zarr_array, locate_array
-from caravel.graph.dask_operands import (
+from caravel.graph.dask_adapter.editing import Graph, GraphEditor, map_keys, select_ancestors
+from caravel.graph.dask_adapter.locations import is_zarr_array, locate_array
+from caravel.graph.dask_adapter.operands import (
     FileWrite,
     OperandClassifier,
     OperandKind,
     find_file_write,
     is_fsspec_file,
 )
-from caravel.graph.dask_partial_writes import store_zarr_chunk
-from caravel.graph.dask_runtime import is_process_local_store
-from caravel.graph.dask_zarr import (
+from caravel.graph.dask_adapter.partial_writes import store_zarr_chunk
+from caravel.graph.dask_adapter.runtime import is_process_local_store
+from caravel.graph.dask_adapter.zarr import (
     ZarrWrites,
     check_zarr_write,
     is_partial_write,

@@ -18,8 +18,8 @@ from typing import Any
 from dask._task_spec import GraphNode, Task, TaskRef
 from dask.utils import key_split
 
-from caravel.graph.dask_editing import GraphEditor, select_ancestors
-from caravel.graph.dask_locations import (
+from caravel.graph.dask_adapter.editing import GraphEditor, select_ancestors
+from caravel.graph.dask_adapter.locations import (
     Location,
     is_instance,
     is_zarr_array,
@@ -29,8 +29,8 @@ from caravel.graph.dask_locations import (
     locate_remote_path,
     locate_store,
 )
-from caravel.graph.dask_operands import OperandClassifier, OperandKind, find_file_write
-from caravel.graph.dask_read_monitor import WrittenLocations, load_chunk
+from caravel.graph.dask_adapter.operands import OperandClassifier, OperandKind, find_file_write
+from caravel.graph.dask_adapter.read_monitor import WrittenLocations, load_chunk
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import get_package_name
 from caravel.serialization.context.user_code import is_user_file

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from caravel.graph.compiler import CompiledGraph, compile_outputs
-from caravel.graph.dask_version import require_supported_dask
+from caravel.graph.dask_adapter.version import require_supported_dask
 from caravel.graph.metadata import list_leaves, map_leaves
 from caravel.graph.sent_generators import SentGenerators
 
@@ -35,8 +35,8 @@ def compile_submission(
         ), outputs
     require_supported_dask()
     # Imported here because Dask is optional.
-    from caravel.graph.dask_adapter import compile_dask_graph
-    from caravel.graph.dask_annotations import AnnotatedGraph
+    from caravel.graph.dask_adapter.annotations import AnnotatedGraph
+    from caravel.graph.dask_adapter.compiler import compile_dask_graph
 
     entries = AnnotatedGraph()
     keys_by_id: dict[int, Any] = {}

@@ -10,7 +10,7 @@ import dask
 from dask._expr import HLGExpr, _HLGExprSequence
 from dask.highlevelgraph import HighLevelGraph
 
-from caravel.graph.dask_shuffles import materialize_graph
+from caravel.graph.dask_adapter.shuffles import materialize_graph
 
 logger = logging.getLogger(__name__)
 

@@ -1,0 +1,1 @@
+"""Translates Dask graphs, and guards their writes against repeats."""
