@@ -9,6 +9,7 @@ MAX_AVERAGED_SAMPLE_COUNT = 16
 IDLE_POOL_SHARE = 0.75  # A pool counts as idle if a larger share of a sample has no task.
 # A run is clearly more urgent than another if its `urgency_key` is lower by more than this.
 URGENCY_MARGIN = 0.4
+SLOW_WORKER_COST_S = 1.0  # It exceeds the cost of most moves, so a slow worker's tasks leave.
 
 
 class TaskEstimate(Record):
@@ -104,6 +105,16 @@ class Load(Message):
     age_s: float = 0.0  # Since the leader received the report.
     move_request: MoveRequest | None = None
     link_rate: int = 0  # Bytes per second of its recent fetches, or 0 if it has had too few.
+    # The next five are from the worker's `WorkerSpeed`.
+    is_slow: bool = False
+    cpu_factor: float = 1.0
+    start_delay_s: float = 0.0
+    receive_rate: int = 0
+    send_rate: int = 0
+
+    def estimate_slowness_cost_s(self, duration_s: float) -> float:
+        """Return the extra cost of work that takes `duration_s` on the median worker."""
+        return SLOW_WORKER_COST_S + (self.cpu_factor - 1) * duration_s if self.is_slow else 0.0
 
     def is_idle(self) -> bool:
         return not self.slot_times_s[-1] and not self.backlogs

@@ -39,6 +39,7 @@ def _measure_slot_times(state: WorkerState, now: float) -> list[float]:
 
 
 def measure_load(state: WorkerState, now: float) -> Load:
+    speed = state.speed
     return Load(
         state.worker_id,
         state.slot_count,
@@ -48,6 +49,11 @@ def measure_load(state: WorkerState, now: float) -> Load:
         max(state.link_idle_at - now, 0.0),
         state.outputs.stored_size,
         _list_reservations(state, now) if state.finished_tasks else [],
+        is_slow=bool(speed.slow_resources),
+        cpu_factor=speed.cpu_factor,
+        start_delay_s=state.start_delay_s,
+        receive_rate=speed.receive_rate,
+        send_rate=speed.send_rate,
     )
 
 

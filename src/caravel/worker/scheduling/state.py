@@ -5,6 +5,7 @@ from collections import Counter, OrderedDict, defaultdict, deque
 
 from caravel.protocol.identifiers import RunId, WorkerId, get_shard_index
 from caravel.protocol.placement import RunSummary
+from caravel.protocol.speeds import WorkerSpeed
 from caravel.protocol.tasks import TaskSpec
 from caravel.worker.scheduling.memory import OutputBudget
 from caravel.worker.scheduling.policy import count_slots, is_expedited
@@ -57,6 +58,7 @@ class WorkerState:
         self.finished_tasks: list[LocalTask] = []
         self.commit_latencies_s = defaultdict[int, float](lambda: INITIAL_COMMIT_LATENCY_S)
         self.start_delay_s = 0.0  # The usual slot time of a task outside its function.
+        self.speed = WorkerSpeed()
         self.deferred_tasks: dict[LocalRun, deque[LocalTask]] = {}  # By position.
         self.expiry_times: dict[LocalTask, float] = {}  # Of the states FETCHING and RESERVING.
         self.link_idle_at = 0.0  # When the requested inputs should have arrived.
