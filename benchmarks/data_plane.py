@@ -174,7 +174,7 @@ def start_hosts(options, process_count, planes_per_process=1):
         if options.tls:
             credentials = add_certificates(credentials, Path(name))
         hosts, argument_lists = [], []
-        for address, namespace in create_hosts(0, process_count, options.link_mbit):
+        for address, namespace, _ in create_hosts(0, process_count, options.link_mbit):
             host, pipe = multiprocessing.Pipe()
             start_process(stack, serve_in_namespace, pipe, namespace)
             pipe.close()

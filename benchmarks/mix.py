@@ -16,6 +16,7 @@ import random
 import sys
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -23,7 +24,7 @@ from benchmarks.engines import add_engine_arguments, load_engine
 from benchmarks.engines.caravel_clusters import FAULT_NAMES
 from benchmarks.harness.ideal import simulate_ideal_latencies
 from benchmarks.harness.links import LinkMeter, summarize_links
-from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, submit_arrivals
+from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, submit_arrivals, warm_up_cluster
 from benchmarks.harness.mix_report import (
     RAMP_UP_S,
     compute_sustained_rate,
@@ -35,6 +36,7 @@ from benchmarks.harness.mix_report import (
 from benchmarks.harness.resources import CpuMeter, read_used_memory_gb
 from benchmarks.harness.slot_usage import compute_busy_fraction
 from benchmarks.touch_memory import touch_memory
+from benchmarks.workloads.mixes import MIXES
 from benchmarks.workloads.options import add_mix_arguments, prepare_arrivals, split_arrivals
 
 
@@ -80,6 +82,9 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
         clients = ClientPool(submit_arrivals, options, cluster.address, shares)
         client_roles = dict.fromkeys(clients.process_ids, "client")
         clients.receive_from_all()
+        if MIXES[options.mix].needs_warm_up:
+            warm_up_cluster(options, cluster.address, arrivals[0])
+        initial_counters = Counter(cluster.read_counters())
         if options.touch_memory:
             touch_memory(options.touch_memory)
         cpu_meter = CpuMeter(cluster.list_process_roles() | client_roles)
@@ -96,7 +101,7 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
         is_finished.set()
         for thread in threads:
             thread.join()
-        report["counters"] = cluster.read_counters()
+        report["counters"] = Counter(cluster.read_counters()) - initial_counters
         clients.send_to_all("check")
         slot_count = options.workers * options.slots
         ideal_latencies_s = simulate_ideal_latencies(arrivals, slot_count)

@@ -70,7 +70,22 @@ def add_engine_arguments(parser: argparse.ArgumentParser, workers: int, slots: i
         type=int,
         nargs="+",
         default=[],
-        help="the link rates of the first workers; Caravel only, with --link-mbit",
+        help="the link rates of the first workers, with --link-mbit",
+    )
+    parser.add_argument(
+        "--slow-uplink-mbit",
+        type=int,
+        nargs="+",
+        default=[],
+        help="the outbound rates of the next workers, with --link-mbit",
+    )
+    parser.add_argument(
+        "--slow-cpu",
+        type=float,
+        nargs="+",
+        default=[],
+        metavar="FACTOR",
+        help="the next workers are stopped for all but 1 / FACTOR of the time, with --link-mbit",
     )
     parser.add_argument("--store-hosts", type=int, default=3, help="Caravel only, with --link-mbit")
     parser.add_argument(

@@ -16,7 +16,8 @@ import psutil
 
 import caravel
 from benchmarks.engines import EngineCluster
-from benchmarks.harness.hosts import create_hosts
+from benchmarks.harness.cpu_throttle import signal_processes
+from benchmarks.harness.hosts import create_hosts, list_slow_workers
 from caravel.cluster.inspection import find_leaders, probe_metrics, probe_replicas
 from caravel.cluster.layout import get_log_file
 from caravel.cluster.polling import poll_until
@@ -75,14 +76,6 @@ class RunningCluster(EngineCluster):
 
     def close(self) -> None:
         return
-
-
-def signal_processes(process_ids: list[int], signal_number: int) -> float:
-    """Return the time of the first signal."""
-    signaled_at = time.time()
-    for process_id in process_ids:
-        os.kill(process_id, signal_number)
-    return signaled_at
 
 
 class SingleMachineCluster(RunningCluster):
@@ -163,7 +156,7 @@ class CappedCluster(SingleMachineCluster):
         super().__init__(f"{cluster_directory}/cluster.toml")
         os.environ["CARAVEL_CLUSTER"] = self.address
         hosts = create_hosts(
-            options.store_hosts, options.workers, options.link_mbit, options.slow_link_mbit
+            options.store_hosts, options.workers, options.link_mbit, list_slow_workers(options)
         )
         store_hosts = itertools.cycle(hosts[: options.store_hosts])
         shards = [

@@ -42,6 +42,9 @@ class Client(EngineClient):
         run = self._client.submit_graph(graph, keys, user=user)
         return Submission(run.id, run.wait, run.result)
 
+    def close(self) -> None:
+        self._client.close()
+
     def explain_run(self, run_id: str | None) -> dict[str, Any]:
         analysis = self._client.get_run(run_id).analyze_tasks()
         segments = sorted(analysis.path.segments, key=lambda segment: -segment.duration_s)

@@ -11,7 +11,7 @@ import distributed
 from benchmarks.engines import EngineClient, EngineCluster, Submission
 from benchmarks.engines.dask_graph import convert_graph
 from benchmarks.engines.isolation import prepare_peer_environment
-from benchmarks.harness.hosts import Host, create_hosts
+from benchmarks.harness.hosts import Host, create_hosts, list_slow_workers
 from benchmarks.workloads.workflow import Graph
 
 SCHEDULER_PORT = 8786
@@ -36,7 +36,9 @@ class Cluster(EngineCluster):
             os.environ.setdefault(f"DASK_DISTRIBUTED__{name}", value)
         os.environ["DASK_LOGGING__DISTRIBUTED"] = "error"
         os.environ["DASK_TEMPORARY_DIRECTORY"] = self._directory.name
-        scheduler_host, *worker_hosts = create_hosts(1, options.workers, options.link_mbit)
+        scheduler_host, *worker_hosts = create_hosts(
+            1, options.workers, options.link_mbit, list_slow_workers(options)
+        )
         self.address = f"tcp://{scheduler_host.address}:{SCHEDULER_PORT}"
         self._processes: dict[subprocess.Popen, str] = {}
         self._start_process(scheduler_host, "scheduler", f"--port={SCHEDULER_PORT}")

@@ -1,6 +1,8 @@
 """Open-loop load from several client processes."""
 
 import argparse
+import contextlib
+import dataclasses
 import gc
 import importlib
 import math
@@ -15,11 +17,12 @@ from typing import Any
 from benchmarks.engines import EngineClient, load_engine
 from benchmarks.workloads.arrivals import Arrival
 from benchmarks.workloads.shapes import list_sinks
-from benchmarks.workloads.workflow import Graph, compute_checksum
+from benchmarks.workloads.workflow import Graph, Workflow
 
 SLOWEST_RUN_COUNT = 5
 BUILD_LEAD_S = 1.0
 CLIENT_GC_THRESHOLD = 100_000
+WARM_UP_TASK_DURATION_S = 1.0
 
 
 @dataclass
@@ -71,6 +74,20 @@ def connect_client(options: argparse.Namespace, address: str) -> EngineClient:
     return load_engine(options.engine).Client(options, address)
 
 
+def warm_up_cluster(options: argparse.Namespace, address: str, arrival: Arrival) -> None:
+    """Run a task on every slot, so that each worker has imported the libraries of `arrival`."""
+    task_count = options.workers * options.slots
+    workflow = dataclasses.replace(
+        arrival.build_workflow(),
+        shape=[[]] * task_count,
+        durations_s=[WARM_UP_TASK_DURATION_S] * task_count,
+        sizes=[8] * task_count,
+    )
+    graph = workflow.build_graph(importlib.import_module(arrival.module_name))
+    with contextlib.closing(load_engine(options.engine).Client(options, address)) as client:
+        client.submit_graph(graph, list(graph), "warm-up").wait_for_completion()
+
+
 def submit_arrivals(
     options: argparse.Namespace, address: str, arrivals: list[Arrival], connection: Connection
 ) -> None:
@@ -83,7 +100,9 @@ def submit_arrivals(
     connection.send("ready")
     start_time = connection.recv()
 
-    def execute_run(graphs: list[Graph], keys: list[Any], outcome: RunOutcome) -> None:
+    def execute_run(
+        workflow: Workflow, graphs: list[Graph], keys: list[Any], outcome: RunOutcome
+    ) -> None:
         time.sleep(max(start_time + outcome.arrival_s - time.time(), 0))
         try:
             submission = client.submit_graph(graphs.pop(), keys, outcome.user)
@@ -91,7 +110,7 @@ def submit_arrivals(
             submission.wait_for_completion()
             latency_s = time.time() - start_time - outcome.arrival_s
             # If this raises, the latency stays infinite.
-            outcome.checksum = compute_checksum(*submission.read_outputs())
+            outcome.checksum = workflow.compute_checksum(submission.read_outputs())
             outcome.latency_s, outcome.error = latency_s, None
         except Exception as error:
             outcome.error = f"{type(error).__name__}: {error}"[:300]
@@ -102,7 +121,8 @@ def submit_arrivals(
         workflow = arrival.build_workflow()
         graphs = [workflow.build_graph(modules[arrival.module_name])]
         keys = list(graphs[0])
-        arguments = graphs, [keys[index] for index in list_sinks(workflow.shape)], outcome
+        output_keys = [keys[index] for index in list_sinks(workflow.shape)]
+        arguments = workflow, graphs, output_keys, outcome
         threads.append(threading.Thread(target=execute_run, args=arguments, daemon=True))
         threads[-1].start()
     end_time = start_time + options.duration + options.timeout

@@ -65,7 +65,8 @@ def generate_arrivals(
         builder = functools.partial(mix.build_workflow, source, task_count, payload_scale, run_seed)
         is_scheduled = random.Random(f"scheduled-{run_seed}").random() < mix.scheduled_fraction
         arrival_s = compute_scheduled_time(time_s, duration_s) if is_scheduled else time_s
-        arrivals.append(Arrival(arrival_s, user or f"analyst-{user_index}", name, builder))
+        user_name = user or f"analyst-{user_index}"
+        arrivals.append(Arrival(arrival_s, user_name, name, builder, mix.module_name))
     return sorted(arrivals, key=lambda arrival: arrival.time_s)
 
 

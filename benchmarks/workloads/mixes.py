@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from benchmarks.workloads import shapes
+from benchmarks.workloads import functions, raster_workflow, shapes
 from benchmarks.workloads.shapes import Shape
 from benchmarks.workloads.workflow import Workflow
 
@@ -68,6 +68,17 @@ def build_pipeline_workflow(
     return Workflow(shape, durations_s, sizes, seed, has_steps=True)
 
 
+def build_raster_workflow(
+    source: ShapeSource,
+    task_count: int,
+    payload_scale: float,
+    seed: int,
+    reference_probe_s: float | None = None,
+) -> Workflow:
+    workflow = build_pipeline_workflow(source, task_count, payload_scale, seed, True)
+    return raster_workflow.convert_workflow(workflow, reference_probe_s)
+
+
 def draw_uneven_quantiles(depths: list[int], seed: int) -> dict[int, float]:
     """Make each tile of one wide step empty or dense. Durations and sizes get equal quantiles."""
     generator = random.Random(f"uneven-{seed}")
@@ -117,9 +128,20 @@ class Mix(NamedTuple):
     build_workflow: Callable[[ShapeSource, int, float, int], Workflow]
     code_version_count: int
     scheduled_fraction: float = 0.0  # Of the runs: scheduled jobs, which arrive together.
+    module_name: str = functions.__name__  # Defines the task functions.
+    # The module's imports take seconds, which a busy cluster has paid long before.
+    needs_warm_up: bool = False
 
 
 MIXES = {
+    "rasters": Mix(
+        shapes.RASTER_SHAPE_WEIGHTS,
+        build_raster_workflow,
+        code_version_count=8,
+        scheduled_fraction=0.1,
+        module_name=raster_workflow.MODULE_NAME,
+        needs_warm_up=True,
+    ),
     "caldera": Mix(
         shapes.PIPELINE_SHAPE_WEIGHTS,
         functools.partial(build_pipeline_workflow, has_uneven_tiles=True),

@@ -75,9 +75,12 @@ def prepare_arrivals(
     arrivals.sort(key=lambda arrival: arrival.time_s)
     version_count = options.code_versions or MIXES[options.mix].code_version_count
     if options.cpu_bound:
+        if options.mix == "rasters":
+            raise SystemExit("--cpu-bound does not support --mix rasters")
         return assign_code_versions(arrivals, version_count, "library_functions")
     if version_count > 1 and options.engine == "caravel":
-        return assign_code_versions(arrivals, version_count, "functions")
+        module_name = arrivals[0].module_name.rpartition(".")[2]
+        return assign_code_versions(arrivals, version_count, module_name)
     return contextlib.nullcontext(arrivals)
 
 

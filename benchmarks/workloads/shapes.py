@@ -3,6 +3,7 @@
 import functools
 import graphlib
 import json
+import math
 import os
 import random
 from pathlib import Path
@@ -14,6 +15,8 @@ MOSAIC_ARITY = 8
 WIDE_JOIN_ARITY = 500
 SHUFFLE_GROUP_SIZE = 8
 MAX_REFERENCE_COUNT = 32
+SQUARE_OFFSETS = [(dy, dx) for dy in (-1, 0, 1) for dx in (-1, 0, 1)]
+CROSS_OFFSETS = [(dy, dx) for dy, dx in SQUARE_OFFSETS if not (dy and dx)]
 
 
 def add_layer(shape: Shape, layer_inputs: list[list[int]]) -> list[int]:
@@ -58,6 +61,37 @@ def build_neighbor_exchange(task_count: int) -> Shape:
     layer = add_chains(shape, layer, 1)
     layer = add_layer(shape, [layer[max(0, i - 1) : i + 2] for i in range(len(layer))])
     return add_reduction(shape, add_chains(shape, layer, 1))
+
+
+def create_grid(task_count: int, tasks_per_tile: float) -> tuple[Shape, list[int], int]:
+    """Return a fan-out, its tiles in row-major order, and their column count."""
+    shape, layer = create_fan_out(task_count, tasks_per_tile)
+    return shape, layer, math.isqrt(len(layer) - 1) + 1
+
+
+def add_neighborhoods(
+    shape: Shape, layer: list[int], column_count: int, offsets: list[tuple[int, int]]
+) -> list[int]:
+    tiles = {divmod(position, column_count): index for position, index in enumerate(layer)}
+    rows = [
+        [tiles[y + dy, x + dx] for dy, dx in offsets if (y + dy, x + dx) in tiles] for y, x in tiles
+    ]
+    return add_layer(shape, rows)
+
+
+def build_focal_filter(task_count: int) -> Shape:
+    """One step reads each tile's 3 x 3 neighborhood."""
+    shape, layer, column_count = create_grid(task_count, 4 + 1 / 7)
+    layer = add_neighborhoods(shape, add_chains(shape, layer, 1), column_count, SQUARE_OFFSETS)
+    return add_reduction(shape, add_chains(shape, layer, 1))
+
+
+def build_stencil(task_count: int) -> Shape:
+    """Three steps each read a tile and its four neighbors."""
+    shape, layer, column_count = create_grid(task_count, 4 + 1 / 7)
+    for _ in range(3):
+        layer = add_neighborhoods(shape, layer, column_count, CROSS_OFFSETS)
+    return add_reduction(shape, layer)
 
 
 def build_shuffle(task_count: int) -> Shape:
@@ -134,6 +168,11 @@ PIPELINE_SHAPE_WEIGHTS = {
     build_tiled_map: 10,
     build_barrier: 10,
     build_uneven_inputs: 10,
+}
+RASTER_SHAPE_WEIGHTS = PIPELINE_SHAPE_WEIGHTS | {
+    build_neighbor_exchange: 5,
+    build_focal_filter: 5,
+    build_stencil: 5,
 }
 
 

@@ -42,6 +42,9 @@ class Workflow:
             graph[keys[index]] = (*call, self.sizes[index], self.seed + index, *input_keys)
         return graph
 
+    def compute_checksum(self, outputs: list[Any]) -> int | None:
+        return compute_checksum(*outputs)
+
     def compute_expected_checksum(self) -> int:
         """Evaluate the tasks sequentially, without their sleeps.
 
@@ -63,6 +66,32 @@ class Workflow:
         for inputs, duration_s in zip(self.shape, self.durations_s, strict=True):
             finish_times.append(max(map(finish_times.__getitem__, inputs), default=0) + duration_s)
         return max(finish_times)
+
+    def compute_linked_path_s(self, link_rate: float, worker_slot_count: int) -> float:
+        """Estimate the critical path of the run alone, on links of `link_rate` bytes per second.
+
+        A join with more inputs than a worker has slots computes or receives each of them. An output
+        of the run is sent once. All other transfers are free.
+        """
+        finish_times: list[float] = []
+        for inputs, duration_s in zip(self.shape, self.durations_s, strict=True):
+            start_s = max(map(finish_times.__getitem__, inputs), default=0)
+            if len(inputs) > worker_slot_count:
+                first_start_s = min(finish_times[i] - self.durations_s[i] for i in inputs)
+                gathering_s = self._compute_gathering_s(inputs, link_rate, worker_slot_count)
+                start_s = max(start_s, first_start_s + gathering_s)
+            finish_times.append(start_s + duration_s)
+        return max(finish_times[i] + self.sizes[i] / link_rate for i in list_sinks(self.shape))
+
+    def _compute_gathering_s(self, inputs: list[int], link_rate: float, slot_count: int) -> float:
+        """The join's worker computes the inputs with the most bytes per second of slot time."""
+        computing_s, receiving_s = 0.0, sum(self.sizes[index] for index in inputs) / link_rate
+        best_s = receiving_s
+        for index in sorted(inputs, key=lambda index: self.durations_s[index] / self.sizes[index]):
+            computing_s += self.durations_s[index] / slot_count
+            receiving_s -= self.sizes[index] / link_rate
+            best_s = min(best_s, max(computing_s, receiving_s))
+        return best_s
 
 
 def generate_keys(task_count: int) -> list[tuple[str, int]]:
