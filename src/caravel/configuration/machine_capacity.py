@@ -30,11 +30,16 @@ def get_memory_capacity(root: Path = Path("/")) -> int:
     return min(limits)
 
 
-def get_cpu_capacity(root: Path = Path("/")) -> int:
-    """Return the smallest of the usable cores and the CPU quotas of this process's cgroups."""
-    limits = [len(os.sched_getaffinity(0))]
+def get_cpu_quota(root: Path = Path("/")) -> float:
+    """Return the smallest CPU quota of this process's cgroups in cores, or infinity."""
+    quotas = [math.inf]
     for directory in _list_cgroup_directories(root, "cpu"):
         match _read_integers(directory, "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"):
             case [quota_us, period_us]:
-                limits.append(math.ceil(quota_us / period_us))
-    return min(limits)
+                quotas.append(quota_us / period_us)
+    return min(quotas)
+
+
+def get_cpu_capacity(root: Path = Path("/")) -> int:
+    """Return the smallest of the usable cores and the CPU quotas of this process's cgroups."""
+    return math.ceil(min(len(os.sched_getaffinity(0)), get_cpu_quota(root)))

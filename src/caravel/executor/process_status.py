@@ -3,7 +3,7 @@
 import os
 from typing import NamedTuple
 
-_CLOCK_TICK_S = 1 / os.sysconf("SC_CLK_TCK")
+CLOCK_TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 
 
 class ProcessStatus(NamedTuple):
@@ -18,7 +18,7 @@ def read_process_status(pid: int) -> ProcessStatus:
             fields = file.read(4096).rpartition(b")")[2].split(None, 13)
     except OSError:
         return ProcessStatus(False, 0.0)
-    return ProcessStatus(fields[0] in b"Tt", (int(fields[11]) + int(fields[12])) * _CLOCK_TICK_S)
+    return ProcessStatus(fields[0] in b"Tt", (int(fields[11]) + int(fields[12])) * CLOCK_TICK_S)
 
 
 def has_child_processes() -> bool:

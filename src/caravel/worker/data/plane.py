@@ -37,7 +37,7 @@ class DataPlane:
         is_zero_copy = not credentials.uses_tls
         self.fetcher = Fetcher(worker_id, clock, store, storage, counters, is_zero_copy)
         self.sender = Sender(clock, store, self.fetcher, counters, is_zero_copy)
-        endpoint = BulkEndpoint(listener, worker_id)
+        endpoint = self.endpoint = BulkEndpoint(listener, worker_id)
         self.pool = self.fetcher.network = ConnectionPool(
             endpoint, self.fetcher, counters, memory_limit
         )

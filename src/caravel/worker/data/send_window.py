@@ -15,8 +15,8 @@ class SendQueue(Protocol):
 class SendWindow:
     def __init__(self, receive_meter: LinkMeter) -> None:
         self._receive_meter = receive_meter
-        self._meter = LinkMeter()
-        self.budget = LinkBudget(self._meter)
+        self.meter = LinkMeter()
+        self.budget = LinkBudget(self.meter)
         # The due time of each queue's last frame, and an upper bound of its size.
         self._queues: dict[SendQueue, tuple[float, int]] = {}
 
@@ -29,7 +29,7 @@ class SendWindow:
     def admit_frame(self, queue: SendQueue, due_at: float, now: float) -> bool:
         """The reader's grant, not this window, bounds what `queue` itself holds."""
         self._measure_queues(now)
-        self._meter.latency_s = self._receive_meter.latency_s
+        self.meter.latency_s = self._receive_meter.latency_s
         budget_size, used_size = self.budget.compute_size(now), self._sum_sizes(due_at, queue)
         if used_size >= budget_size:
             self.budget.record_demand(used_size, is_exhausted=True)
@@ -42,15 +42,15 @@ class SendWindow:
     def _measure_queues(self, now: float) -> None:
         for queue, (due_at, previous_size) in list(self._queues.items()):
             size = min(queue.get_queued_size(), previous_size)
-            self._meter.delivered_size += previous_size - size
+            self.meter.delivered_size += previous_size - size
             if size:
                 self._queues[queue] = due_at, size
             else:
                 del self._queues[queue]
         if self._queues or self.budget.is_exhausted:
-            self._meter.record_state(now, is_busy=True)
+            self.meter.record_state(now, is_busy=True)
         else:  # The link has been idle for an unknown time.
-            self._meter.discard_sample()
+            self.meter.discard_sample()
 
     def _sum_sizes(self, max_due_at: float, excluded_queue: SendQueue | None = None) -> int:
         window_size = self.budget.window_size

@@ -100,6 +100,7 @@ class Sender:
         self._numbers = itertools.count()
         self._busy_readers: dict[Reader, None] = {}
         self._window = SendWindow(fetcher.meter)
+        self.meter = self._window.meter
         self._is_send_scheduled = self._is_retry_scheduled = self._is_ticking = False
 
     def _compute_arity(self, size: int) -> int:
