@@ -19,6 +19,7 @@ from caravel.protocol.run_data_messages import (
     WatchOutputs,
 )
 from caravel.protocol.shard_map import ShardMap, ShardVersion
+from caravel.protocol.speeds import WorkerSpeed
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskFailure
 from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, RunUsage
@@ -235,6 +236,7 @@ class WorkerInfo(Record):
     local_failure_count: int = 0  # Tasks that failed here and then succeeded on another worker.
     local_failure_text: str | None = None
     lifetime: NodeLifetime = NodeLifetime()
+    speed: WorkerSpeed | None = None  # Only the leader of `SPEED_SHARD_INDEX` knows it.
 
 
 class WorkerDisconnect(Record):
