@@ -26,6 +26,8 @@ class SimulatedRunner:
         self.prefetch_outputs = self._fetcher.prefetch_outputs
         self.clear_suspicion = self._fetcher.sources.clear_loss
         self.mark_consumed = self._store.mark_consumed
+        self.mark_lineage_copies = self._store.mark_lineage_copies
+        self.list_fingerprints = self._store.list_fingerprints
         self.export_outputs = self._store.export_outputs
         self.release_run = worker.data_plane.release_run
         self.is_memory_scarce = self._store.memory.is_memory_scarce

@@ -16,12 +16,15 @@ class TaskOwnership:
         self._tasks_by_owner: defaultdict[WorkerId | None, set[int]] = defaultdict(set)
         self.directed_indices: set[int] = set()  # Unowned, but not in `_tasks_by_owner`.
         self._blocked_indices: set[int] = set()  # Likewise.
+        self.unplanned_indices: set[int] = set()  # Likewise.
         for task_index, assignment in record.assignments.items():
             self._get_task_set(assignment).add(task_index)
         holders = (output.holder for output in filter(None, record.outputs))
         self._participant_ids = {holder: holder for holder in holders if holder}
 
     def _get_task_set(self, assignment: Assignment) -> set[int]:
+        if assignment.is_unplanned:
+            return self.unplanned_indices
         if assignment.awaited_inputs is not None:
             return self._blocked_indices
         if assignment.delay_s is None:
@@ -52,6 +55,7 @@ class TaskOwnership:
         assignment = self._assignments[task_index]
         self._get_task_set(assignment).remove(task_index)
         assignment.owner, assignment.delay_s, assignment.awaited_inputs = owner, delay_s, None
+        assignment.is_unplanned = False
         self._get_task_set(assignment).add(task_index)
 
     def transfer_task(self, task_index: int, owner: WorkerId) -> None:
@@ -68,6 +72,12 @@ class TaskOwnership:
         assignment.owner = assignment.delay_s = None
         assignment.awaited_inputs = dict.fromkeys(input_indices)
         self._blocked_indices.add(task_index)
+
+    def defer_restore(self, task_index: int) -> None:
+        """Keep a new, unowned restore off offer until its lineage is planned."""
+        self._tasks_by_owner[None].remove(task_index)
+        self._assignments[task_index].is_unplanned = True
+        self.unplanned_indices.add(task_index)
 
     def is_current_execution(self, worker_id: WorkerId, task_index: int, epoch: int | None) -> bool:
         """Return whether no later execution of the task can have started."""

@@ -51,6 +51,7 @@ class Assignment(Record):
     awaited_inputs: dict[int, None] | None = None
     # Under any owner. Its side effects may then be half done, so a restore cannot be cancelled.
     was_started: bool = False
+    is_unplanned: bool = False  # A restore that is unowned and not on offer until `PlanRestores`.
 
 
 class Commit(Record):
@@ -147,6 +148,7 @@ class RunRecord(Record):
     # Stored outputs that are neither checkpoints nor the run's. Its completion releases them.
     temporary_indices: dict[int, bool] = {}  # True if only its unverified type made it stored.
     temporary_size: int = 0
+    unsurveyed_ids: list[WorkerId] = []  # Of the latest `PlanRestores`.
 
 
 def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:

@@ -11,6 +11,7 @@ from typing import Protocol
 
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import MIB
+from caravel.protocol.recovery_messages import LINEAGE_COPY_SHARE
 from caravel.worker.data.arena import round_to_pages
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.clock import Clock
@@ -79,6 +80,7 @@ class MemoryManager:
         self._unpin_objects = unpin_objects
         self._evictable = ObjectQueue()
         self._reusable = ObjectQueue()
+        self._lineage_copies = ObjectQueue()
         self._spillable = ObjectQueue()
         self._evictable_files = ObjectQueue()
         self._is_spilling = False
@@ -163,12 +165,16 @@ class MemoryManager:
         if stored.is_primary or stored.is_awaited:
             if not stored.is_spilled:
                 self._spillable.append(stored)
-        elif not stored.is_cacheable:
+        elif not (stored.is_cacheable or stored.is_lineage_copy):
             self._remove_object(stored)
         elif stored.is_spilled:
             while self._evictable_files.size > self._limit:
                 self._evict_oldest(self._evictable_files)
             self._evictable_files.append(stored)
+        elif stored.is_lineage_copy:
+            self._lineage_copies.append(stored)
+            while self._lineage_copies.size > LINEAGE_COPY_SHARE * self._limit:
+                self._evict_oldest(self._lineage_copies)
         else:
             (self._reusable if stored.is_reusable else self._evictable).append(stored)
 
@@ -180,10 +186,11 @@ class MemoryManager:
         return needed_size + size <= _PREFETCH_SHARE * self._limit
 
     def _get_unevictable_size(self) -> int:
-        return self.used_size - self._evictable.size - self._reusable.size - self.prefetched.size
+        cached_size = self._evictable.size + self._reusable.size + self._lineage_copies.size
+        return self.used_size - cached_size - self.prefetched.size
 
     def _evict_from_memory(self) -> bool:
-        for queue in (self._evictable, self._reusable, self.prefetched):
+        for queue in (self._evictable, self._reusable, self._lineage_copies, self.prefetched):
             if queue.objects:
                 self._evict_oldest(queue)
                 return True

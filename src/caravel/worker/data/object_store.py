@@ -3,22 +3,24 @@
 from collections.abc import Iterable
 
 from caravel.protocol.identifiers import RunId, compute_digest
+from caravel.protocol.recovery_messages import compute_fingerprint, pack_fingerprints
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import InputCopy
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.memory_manager import ExtentSource, MemoryManager, SpillDisk
-from caravel.worker.data.objects import ObjectKey, StoredObject
+from caravel.worker.data.objects import BLOB_TASK_INDEX, ObjectKey, StoredObject
 
 
 class _RunObjects:
-    __slots__ = ("by_key", "fetched_indices", "primaries")
+    __slots__ = ("by_key", "fetched_indices", "lineage_keys", "primaries")
 
     def __init__(self) -> None:
         self.by_key: dict[ObjectKey, StoredObject] = {}
         self.primaries: dict[int, ObjectKey] = {}  # By task index.
         self.fetched_indices: set[int] = set()  # Of the outputs that have several readers.
+        self.lineage_keys: dict[int, ObjectKey] = {}  # By task index, also if not yet stored.
 
 
 class ObjectStore:
@@ -73,7 +75,9 @@ class ObjectStore:
         stored = self.get_object(key)
         if stored is None:
             return False
-        if not (stored.pin_count or stored.is_primary or stored.is_awaited or stored.is_spilled):
+        if stored.is_lineage_copy:
+            self.memory.requeue_object(stored)
+        elif not (stored.pin_count or stored.is_primary or stored.is_awaited or stored.is_spilled):
             stored.leave_queue()
             self.memory.prefetched.append(stored)
         return True
@@ -189,6 +193,30 @@ class ObjectStore:
                 stored.is_primary = stored.is_awaited = False
                 self.memory.requeue_object(stored)
 
+    def mark_lineage_copies(
+        self, run_id: RunId, references: list[OutputReference], released_indices: list[int]
+    ) -> None:
+        run = self._track_run(run_id)
+        for task_index in released_indices:
+            if (key := run.lineage_keys.pop(task_index, None)) and (stored := run.by_key.get(key)):
+                stored.is_lineage_copy = False
+                self.memory.requeue_object(stored)
+        for reference in references:
+            key = run_id, reference.task_index, reference.digest
+            run.lineage_keys[reference.task_index] = key
+            if stored := run.by_key.get(key):
+                stored.is_lineage_copy = True
+                self.memory.requeue_object(stored)
+
+    def list_fingerprints(self, run_id: RunId) -> bytes:
+        """Return `StoredOutputs.fingerprints`."""
+        keys = run.by_key if (run := self._runs.get(run_id)) else ()
+        return pack_fingerprints(
+            compute_fingerprint(task_index, digest)
+            for _, task_index, digest in keys
+            if task_index != BLOB_TASK_INDEX
+        )
+
     def release_run(self, run_id: RunId) -> None:
         """Remove the run's objects. The memory of a pinned one is freed when it is unpinned."""
         if run := self._runs.pop(run_id, None):
@@ -206,6 +234,7 @@ class ObjectStore:
         run = self._track_run(run_id)
         if stored.is_primary:
             run.primaries[task_index] = key
+        stored.is_lineage_copy = task_index in run.lineage_keys
         existing = run.by_key.setdefault(key, stored)
         if existing is not stored:
             existing.is_primary |= stored.is_primary

@@ -22,6 +22,7 @@ class StoredObject:
         "content",
         "is_awaited",
         "is_cacheable",
+        "is_lineage_copy",
         "is_primary",
         "is_removed",
         "is_reusable",
@@ -47,6 +48,8 @@ class StoredObject:
         self.is_cacheable = not is_primary
         # Later tasks will probably read it, so it is evicted only when memory is full.
         self.is_reusable = key[1] == BLOB_TASK_INDEX
+        # A recomputation would start from it, so it outlasts its consumption and the cache.
+        self.is_lineage_copy = False
         self.is_removed = False
         self.pin_count = 0
         self.queue: ObjectQueue | None = None

@@ -79,6 +79,8 @@ class TaskRunner:
             settings, self._store.arena.descriptor, self, self._get_loadable_code
         )
         self.clear_suspicion = self.data_plane.fetcher.sources.clear_loss
+        self.mark_lineage_copies = self._store.mark_lineage_copies
+        self.list_fingerprints = self._store.list_fingerprints
         self.export_outputs = self._store.export_outputs
         self.list_running_logs = self._pool.list_running_logs
         self._packages = InstalledPackages()

@@ -3,6 +3,7 @@
 import functools
 from collections.abc import Callable, Iterable
 
+from caravel.protocol.recovery_messages import UpdateLineageCopies
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import AdoptOutputs, CommandResult, RestoreOutputs
 from caravel.worker.scheduling.commands import CommandSender
@@ -12,6 +13,8 @@ from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import BLOCKED, QUEUED, LocalRun, LocalTask
 
 UNMOVED_OUTPUT_DELAY_S = 2.0
+# No task waits for a lineage copy, so it ranks with the inputs of a large run.
+LINEAGE_COPY_URGENCY_KEY = 8.0
 
 
 class RestoreTracker:
@@ -73,6 +76,12 @@ class RestoreTracker:
         request_id = self._commands.generate_request_id()
         command = AdoptOutputs(self._state.worker_id, request_id, run.run_id, generations)
         self._commands.send_command(command, count_outputs)
+
+    def update_lineage_copies(self, message: UpdateLineageCopies) -> None:
+        run_id, outputs = self._state.track_run(message.run_id).run_id, message.outputs
+        self._runner.mark_lineage_copies(run_id, outputs, message.released_indices)
+        if outputs := [output for output in outputs if output.holder != self._state.worker_id]:
+            self._runner.prefetch_outputs(run_id, outputs, LINEAGE_COPY_URGENCY_KEY)
 
     def _report_outputs(self, run: LocalRun, outputs: list[tuple[int, int]]) -> None:
         if outputs:

@@ -87,6 +87,14 @@ class Runner(Protocol):
     ) -> list[OutputReference]:
         """Return those of `references` that are local, and keep them until they are consumed."""
 
+    def mark_lineage_copies(
+        self, run_id: RunId, references: list[OutputReference], released_indices: list[int], /
+    ) -> None:
+        """Cache `references` once they are local, until `released_indices` has them."""
+
+    def list_fingerprints(self, run_id: RunId, /) -> bytes:
+        """Return `StoredOutputs.fingerprints`."""
+
     def export_outputs(
         self, run_id: RunId, task_indices: list[int], max_size: int, /
     ) -> list[InputCopy]:
