@@ -16,9 +16,11 @@ from caravel.executor.functions import FunctionCache
 from caravel.graph.compiler import CompiledGraph
 from caravel.protocol.executor_messages import FunctionCode
 from caravel.protocol.identifiers import compute_digest
+from caravel.protocol.output_forms import CommittedForm
 from caravel.protocol.plan import Plan, unpack_indices
 from caravel.serialization.arguments.decoder import load_arguments
-from caravel.serialization.values import deserialize_value, serialize_output
+from caravel.serialization.outputs import reproduce_output
+from caravel.serialization.values import deserialize_value
 
 FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "code-0.2.1.pickle.xz"
 # The second output has an enum member, which Python 3.11.2 pickles by name. This is the digest
@@ -61,7 +63,8 @@ def restore_chain(encoded_plan, blobs, digests):
         args, _ = load_arguments(
             plan.arguments[offsets[index] : offsets[index + 1]], inputs, literals
         )
-        outputs.append(b"".join(serialize_output(function(*args), digests[index])))
+        output = reproduce_output(function(*args), digests[index], CommittedForm(0))
+        outputs.append(b"".join(output.segments))
     return [compute_digest(data).hex() for data in outputs]
 
 

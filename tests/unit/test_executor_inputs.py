@@ -14,7 +14,9 @@ from caravel.executor.mappings import create_memfd
 from caravel.protocol.executor_messages import FileRange
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MIB
-from caravel.serialization.values import deserialize_value, serialize_output, serialize_value
+from caravel.protocol.output_forms import CommittedForm
+from caravel.serialization.outputs import reproduce_output
+from caravel.serialization.values import deserialize_value, serialize_value
 
 CONTENT = random.Random(0).randbytes(MIB + 3)
 
@@ -91,7 +93,8 @@ def test_truncated_spill_file_raises_an_error(descriptor, tmp_path, size):
 
 def test_recomputed_bytes_match_a_digest_of_either_format():
     for committed_data in b"\x04" + CONTENT, b"".join(serialize_value(CONTENT)):
-        assert b"".join(serialize_output(CONTENT, compute_digest(committed_data))) == committed_data
+        output = reproduce_output(CONTENT, compute_digest(committed_data), CommittedForm(0))
+        assert b"".join(output.segments) == committed_data
         assert deserialize_value(committed_data) == CONTENT
 
 

@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 
 from caravel.protocol.identifiers import compute_digest
+from caravel.protocol.output_forms import CommittedForm
 from caravel.serialization.canonical import ValuePickler
-from caravel.serialization.values import serialize_output
+from caravel.serialization.outputs import reproduce_output, serialize_output
 from tests.value_recipes import Band, Pair, copy_value, serialize_to_bytes
 
 Point = collections.namedtuple("Point", "x y")
@@ -142,5 +143,6 @@ def test_restore_reproduces_the_digest_of_release_0_2():
         tuple(np.arange(99)),
     ]
     expected_digest = bytes.fromhex("dcbc1f7b27e964c369b4177ce8016167")
-    assert compute_digest(b"".join(serialize_output(value, None))) != expected_digest
-    assert compute_digest(b"".join(serialize_output(value, expected_digest))) == expected_digest
+    assert compute_digest(b"".join(serialize_output(value).segments)) != expected_digest
+    output = reproduce_output(value, expected_digest, CommittedForm(0))
+    assert compute_digest(b"".join(output.segments)) == expected_digest

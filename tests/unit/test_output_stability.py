@@ -1,4 +1,4 @@
-"""An output is either verified, with bytes that no earlier task affects, or stored durably."""
+"""An output is verified only if no earlier task affects its bytes."""
 
 import json
 import pathlib
@@ -8,14 +8,15 @@ import sys
 import pytest
 
 from caravel.serialization.output_stability import output_stability
-from caravel.serialization.values import serialize_output
+from caravel.serialization.outputs import serialize_output
 
 PROGRAM = """
 import collections, dataclasses, datetime, decimal, json, pathlib, sys, typing, uuid
 import numpy as np, pandas as pd, pyarrow as pa, scipy.interpolate, scipy.sparse, shapely
 import xarray as xr
-from caravel.serialization.output_stability import output_stability
-from caravel.serialization.values import compute_segments_digest, serialize_output
+import affine, geopandas, PIL.Image, pyproj, rasterio, rasterio.windows, rioxarray
+from caravel.serialization.outputs import serialize_output
+from caravel.serialization.values import compute_segments_digest
 
 def build_frame():
     times = pd.date_range("2020-01-01", periods=6, tz="UTC")
@@ -27,7 +28,30 @@ def build_dataset():
     coordinates = {"time": pd.date_range("2020-01-01", periods=3), "band": ["red", "nir"]}
     return xr.Dataset({"depth": (("time", "band"), np.ones((3, 2)))}, coordinates)
 
+def build_raster():
+    coordinates = {"y": 5e6 - 30.0 * np.arange(9), "x": 5e5 + 30.0 * np.arange(9)}
+    return xr.DataArray(np.ones((9, 9)), coordinates).rio.write_crs(32633)
+
+def read_raster():
+    with rasterio.MemoryFile() as file:  # Its path is random.
+        build_raster().rio.to_raster(file.name, driver="GTiff")
+        with file.open() as dataset:
+            metadata = dataset.profile, dataset.bounds, dataset.colorinterp, dataset.crs
+            return metadata, rioxarray.open_rasterio(file.name).rio.reproject(4326)
+
+def build_fields():
+    fields = geopandas.GeoDataFrame(geometry=shapely.points(np.eye(2)), crs=4326).to_crs(32633)
+    return fields.sjoin(fields.set_geometry(fields.buffer(1))), fields.centroid
+
 STABLE = {
+    "transform": lambda: (affine.Affine.scale(2), rasterio.windows.Window(0, 0, 2, 2)),
+    "crs": lambda: [rasterio.CRS.from_proj4("+proj=laea"), pyproj.CRS(4326), pyproj.Geod(a=1)],
+    "profile": lambda: read_raster()[0],
+    "raster": lambda: [build_raster().rio.reproject(4326), build_raster().to_dataset(name="a").rio],
+    "fields": build_fields,
+    "months": lambda: build_dataset().resample(time="MS").mean(),
+    "image": lambda: PIL.Image.new("L", (9, 9)),
+    "empty mask": lambda: np.ma.masked_less(np.arange(9), 0),
     "containers": lambda: [collections.Counter("abc"), {(1, "a"), (2, "b")}, uuid.UUID(int=1)],
     "scalars": lambda: (datetime.date(2020, 1, 1), decimal.Decimal(1), pathlib.Path("a")),
     "arrays": lambda: [np.array([1, 2]), np.array(["a", None]), np.float32(1)],
@@ -40,7 +64,8 @@ STABLE = {
     "geometry": lambda: shapely.Point(1, 2).buffer(1),
 }
 UNSTABLE = {
-    "nullable": lambda: build_frame().convert_dtypes(),
+    "nullable": lambda: build_frame().convert_dtypes().shift(),
+    "source path": lambda: read_raster()[1],
     "masked": lambda: np.ma.masked_all(3),
     "closure": lambda: lambda value: np.polynomial.Polynomial(value),
     "class": lambda: dataclasses.make_dataclass("Row", ["value"])(1),
@@ -57,8 +82,8 @@ if sys.argv[1] == "used":
         repr(build_value())
 reports = {}
 for name, build_value in (STABLE | UNSTABLE).items():
-    digest = compute_segments_digest(serialize_output(build_value(), None)).hex()
-    reports[name] = output_stability.is_verified and digest
+    output = serialize_output(build_value(), 1000)
+    reports[name] = not output.unverified_name and compute_segments_digest(output.segments).hex()
 print(json.dumps([list(STABLE), reports]))
 """
 
@@ -81,16 +106,15 @@ class Tile:
 @pytest.mark.parametrize("entry_count", [1, 100])
 def test_set_is_verified_only_if_its_order_is_certain(tile_count, entry_count):
     metadata = {f"key{index}": index for index in range(entry_count)}
-    serialize_output({Tile(metadata, index) for index in range(tile_count)}, None)
-    assert output_stability.is_verified == (entry_count == 1)
+    output = serialize_output({Tile(metadata, index) for index in range(tile_count)})
+    assert output.unverified_name == ("" if entry_count == 1 else "a set of objects")
 
 
 def test_output_with_the_path_of_package_data_is_not_verified():
     output_stability.set_package_directories([b"/copies/tables"])
     try:
         for path, expected in ("/copies/tables/a.nc", False), ("/data/a.nc", True):
-            serialize_output({"source": path}, None)
-            assert output_stability.is_verified == expected
+            assert (not serialize_output({"source": path}).unverified_name) == expected
     finally:
         output_stability.set_package_directories([])
 
@@ -102,5 +126,4 @@ class Scene(type(pathlib.Path())):
 def test_path_with_attributes_is_not_verified():
     scene = Scene("scene.tif")
     scene.creation_time = 1.5
-    serialize_output(scene, None)
-    assert not output_stability.is_verified
+    assert serialize_output(scene).unverified_name.endswith(".Scene")

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from caravel.protocol.output_forms import OUTPUT_FORMAT_VERSION
 from caravel.serialization import values
 from caravel.serialization.plain_arrays import pickle_plain_array
 
@@ -10,7 +11,8 @@ SHAPES = [(0,), (1,), (255, 2), (256,), (4095,), (4096,), (65536,), (3, 3, 3), (
 
 
 def assert_bytes_of_the_pickler(array):
-    expected_segments = values._pickle_object(array, None)
+    pickler = values.pickle_output(array, OUTPUT_FORMAT_VERSION)
+    expected_segments = values.build_segments(pickler.chunks, pickler.buffers)
     segments = values.serialize_value(array)
     assert b"".join(segments) == b"".join(expected_segments)
     assert list(map(len, segments)) == list(map(len, expected_segments))

@@ -13,7 +13,8 @@ from caravel.graph.returned_graphs import bind_result
 from caravel.graph.run_outputs import get_output
 from caravel.graph.sequential import run_sequential
 from caravel.protocol.errors import GraphError, PermissionDeniedError, RunStateError
-from caravel.protocol.identifiers import compute_digest, is_content_blob
+from caravel.protocol.identifiers import is_content_blob
+from caravel.protocol.output_forms import CommittedForm
 from caravel.protocol.run_data_messages import TaskDefinition
 from caravel.protocol.tasks import OutputReference
 from caravel.serialization.arguments.decoder import load_arguments
@@ -21,13 +22,14 @@ from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.classes import active_classes
 from caravel.serialization.imported_classes import resolve_run_class
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
+from caravel.serialization.outputs import SerializedOutput, reproduce_output, serialize_output
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.result_classes import serialize_classes
 from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_state.live_state import isolate_state
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.references import ReferenceCollector
-from caravel.serialization.values import deserialize_value, serialize_output, serialize_value
+from caravel.serialization.values import deserialize_value, serialize_value
 
 
 class TaskReplay:
@@ -118,12 +120,12 @@ class TaskReplay:
 
     def _recompute_output(self, task: TaskDefinition) -> bytes:
         with self._enter_task(task) as call:
-            value, digest = call(), self._references[task.index].digest
+            value, reference = call(), self._references[task.index]
             try:
-                segments = serialize_output(value, digest)
+                output, is_equal = _reproduce_value(value, reference)
             except GraphError:  # The task returned a graph, and this run reused its result.
-                segments = serialize_output(run_sequential(bind_result(value)), digest)
-        if compute_digest(data := b"".join(segments)) != digest:
+                output, is_equal = _reproduce_value(run_sequential(bind_result(value)), reference)
+        if not is_equal:
             name = self._stored.templates[task.template_index].name
             warnings.warn(
                 f"recomputing {name} (task_index={task.index}) gave other bytes than in the run, "
@@ -131,7 +133,7 @@ class TaskReplay:
                 RuntimeWarning,
                 stacklevel=4,
             )
-        return data
+        return b"".join(output.segments)
 
     @contextlib.contextmanager
     def _enter_task(self, task: TaskDefinition) -> Iterator[functools.partial[Any]]:
@@ -178,3 +180,9 @@ def _detach_value(value: object) -> Callable[[], Any] | None:
             return deserialize_value(data)
 
     return load_value
+
+
+def _reproduce_value(value: object, reference: OutputReference) -> tuple[SerializedOutput, bool]:
+    """The second item is whether `value` is the committed one."""
+    output = reproduce_output(value, reference.digest, CommittedForm(0))
+    return output or serialize_output(value), output is not None

@@ -43,6 +43,7 @@ from caravel.protocol.executor_messages import (
 )
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.protocol.output_forms import CommittedForm
 from caravel.serialization.arguments.decoder import (
     describe_arguments,
     has_plain_arguments,
@@ -53,11 +54,11 @@ from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.classes import release_defined_classes
 from caravel.serialization.context.torch_options import block_modes
 from caravel.serialization.generators import call_task_function
-from caravel.serialization.output_stability import output_stability
+from caravel.serialization.outputs import SerializedOutput, reproduce_output, serialize_output
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.purity import PurityProof
-from caravel.serialization.values import deserialize_value, serialize_output
+from caravel.serialization.values import deserialize_value
 from caravel.task_hooks import task_hooks
 
 # For longer tasks, a purity proof would cost more than the resets that it saves.
@@ -254,22 +255,37 @@ class Executor:
                 raise SystemExit  # A fork must not write to the task's destination.
             error_prefix = "cannot serialize the return value: "
             try:
-                is_earlier_run = not self.functions.environment_spec.semantics_version
-                segments = serialize_output(result, task.expected_digest, is_earlier_run)
+                output, is_graph = self._serialize_output(task, result), False
             except GraphError:  # A node refuses to be pickled.
-                segments = []
-            if is_graph := not segments:
+                is_graph = True
+            if is_graph:
                 error_prefix = "cannot add the returned graph: "
-                segments = [self._serialize_graph(result)]
-            size, is_stable = sum(map(len, segments)), output_stability.is_verified
-            mask = 0 if is_pure else task_seeder.find_drawn_mask()
-            flags = is_graph, is_stable, mask, output_stability.has_globals
+                output = serialize_output(None)
+                output.segments = [self._serialize_graph(result)]
+            segments = output.segments
+            size = sum(map(len, segments))
+            reply = TaskSucceeded(
+                b"",
+                size,
+                None,
+                started_at,
+                duration_s,
+                False,
+                is_graph,
+                output.unverified_name,
+                0 if is_pure else task_seeder.find_drawn_mask(),
+                output.has_globals,
+                False,
+                output.format_version,
+                output.value_digest,
+                output.remainder,
+            )
             if size <= MAX_HEAP_OBJECT_SIZE:
-                data = b"".join(segments)
+                reply.data = b"".join(segments)
+                reply.digest = compute_digest(reply.data)
                 if is_pure:
                     self._pure_function = function
-                digest = compute_digest(data)
-                return TaskSucceeded(digest, size, data, started_at, duration_s, False, *flags)
+                return reply
             error_prefix = f"cannot store the return value of size={size}: "
             self._last_output_size = size
             destination = task.destination
@@ -277,8 +293,8 @@ class Executor:
                 destination = self._allocate_output(size)
             destination.size = size
             self._flush_streams()  # A kill during the write would lose an unterminated log line.
-            digest = self._writer.write_output(segments, destination)
-            return TaskSucceeded(digest, size, None, started_at, duration_s, False, *flags)
+            reply.digest = self._writer.write_output(segments, destination)
+            return reply
         except BaseException as error:
             if getpid() != self.pid:
                 exit_forked_child(error)
@@ -342,6 +358,15 @@ class Executor:
             task.inputs[len(values)] = b""
             values.append(value)
         return values
+
+    def _serialize_output(self, task: ExecuteTask, result: object) -> SerializedOutput:
+        if task.expected_digest is not None:
+            form = task.committed_form or CommittedForm(0)
+            is_earlier_run = not self.functions.environment_spec.semantics_version
+            base = task.remainder_base
+            if output := reproduce_output(result, task.expected_digest, form, base, is_earlier_run):
+                return output
+        return serialize_output(result, task.max_remainder_size, task.remainder_base)
 
     def _serialize_graph(self, result: object) -> bytes:
         # Most executors never need the compiler, whose import takes milliseconds.

@@ -5,6 +5,7 @@ import enum
 import msgspec
 
 from caravel.protocol.identifiers import BlobId, RunId
+from caravel.protocol.output_forms import CommittedForm, Remainder
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import TaskFailure
 
@@ -76,6 +77,9 @@ class ExecuteTask(Message):
     shared_input_positions: set[int] = set()  # Other tasks read these inputs too.
     literal_blob_ids: list[BlobId] = []
     task_index: int = 0
+    max_remainder_size: int = 0  # These three are those of `TaskSpec`.
+    remainder_base: bytes = b""
+    committed_form: CommittedForm | None = None
 
 
 class ExecuteBatch(Message):
@@ -100,10 +104,17 @@ class TaskSucceeded(Message):
     duration_s: float
     should_retire: bool = False
     is_graph: bool = False  # The output is a `ReturnedGraph` and its stored blobs.
-    is_stable: bool = True  # A deterministic function would give these bytes in any executor.
+    unverified_name: str = ""  # See `TaskOutput`.
     drawn_mask: int = 0  # See `TaskOutput`.
     has_globals: bool = False  # See `TaskOutput`.
     needs_checkpoint: bool = False  # The task has read data that its successors overwrite.
+    format_version: int = 0  # These three are those of `TaskOutput`.
+    value_digest: bytes = b""
+    remainder: Remainder | None = None
+
+    @property
+    def is_stable(self) -> bool:
+        return not self.unverified_name
 
 
 class ExecutorChanged(Message):

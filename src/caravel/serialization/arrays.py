@@ -24,7 +24,7 @@ def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any
     if value.dtype.hasobject or not value.dtype.itemsize:
         return reduce_masked_array(value)
     if value_type is np.ndarray or value_type is np.memmap:
-        if axes := _list_axes_in_memory_order(value):
+        if axes := list_axes_in_memory_order(value):
             build, arguments = reduce_array(value.transpose(axes), wrap_buffer)
             return build_transposed_array, (tuple(np.argsort(axes).tolist()), build, *arguments)
         order: Literal["C", "F"] = "F" if value.flags.fnc else "C"
@@ -61,7 +61,7 @@ def reduce_masked_array(value: Any) -> Any:
     return build_masked_subclass, (cls, *arguments), attributes, None, None, set_raw_attributes
 
 
-def _list_axes_in_memory_order(array: Array) -> list[int] | None:
+def list_axes_in_memory_order(array: Array) -> list[int] | None:
     """Return None if C or Fortran order has them so. The order decides how NumPy rounds a sum."""
     if array.flags.forc:
         return None

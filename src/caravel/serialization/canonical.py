@@ -134,8 +134,11 @@ class CanonicalPickler(CodePickler):
             return value.reduction
         numpy = sys.modules.get("numpy")
         if numpy is not None and isinstance(value, (numpy.ndarray, numpy.generic)):
-            return _import_arrays().reduce_array(value, _wrap_buffer)
+            return self._reduce_array(value)
         return super().reducer_override(value)
+
+    def _reduce_array(self, value: Any) -> Any:
+        return import_arrays().reduce_array(value, wrap_buffer)
 
     def _replace_bytes(self, value: bytes) -> object:
         if len(value) < MIN_OUT_OF_BAND_SIZE:
@@ -174,7 +177,7 @@ class CanonicalPickler(CodePickler):
         return id(item if replacement is None else replacement)
 
     def _replace_numpy_immutable(self, value: Any, is_dtype: bool) -> object:
-        arrays = _import_arrays()
+        arrays = import_arrays()
         if is_dtype:
             code = arrays.get_dtype_code(value)
             return code and self._representatives.setdefault((_DTYPE_KEY, code), value)
@@ -285,15 +288,23 @@ class ValuePickler(CanonicalPickler):
             return reduction
         if str(value_type.__module__).startswith("pandas"):
             self.pandas_objects.append(value)
-            if (reduction := self._block_separator.reduce_object(value)) is not NotImplemented:
+            if (reduction := self._reduce_pandas_object(value)) is not NotImplemented:
                 return reduction
         elif id(value) in shared_state.generators:
             return reduce_generator(value, SHARED_GENERATOR_KEY)
-        is_torch = is_torch_type(value_type)
-        reducer = self._tensor_reducer.reduce_value if is_torch else find_stable_reducer(value_type)
-        if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
+        if (reduction := self._reduce_library_object(value)) is not NotImplemented:
             return reduction
         return super().reducer_override(value)
+
+    def _reduce_library_object(self, value: Any) -> Any:
+        cls: type = type(value)
+        reducer = (
+            self._tensor_reducer.reduce_value if is_torch_type(cls) else find_stable_reducer(cls)
+        )
+        return NotImplemented if reducer is None else reducer(value)
+
+    def _reduce_pandas_object(self, value: Any) -> Any:
+        return self._block_separator.reduce_object(value)
 
     def has_pickled_dict(self, mapping: object) -> bool:
         if id(mapping) in self._encoder.pickled_ids:
@@ -404,11 +415,11 @@ def _has_identity_hash(value: object) -> bool:
     return not is_named and type(value).__hash__ is identity_hash
 
 
-def _wrap_buffer(data: memoryview) -> object:
+def wrap_buffer(data: memoryview) -> object:
     """`data` views a whole array. Collecting an exported view can crash (CPython gh-77894)."""
     return bytearray(data) if len(data) < MIN_OUT_OF_BAND_SIZE else pickle.PickleBuffer(data.obj)
 
 
 @functools.cache
-def _import_arrays() -> Any:
+def import_arrays() -> Any:
     return importlib.import_module("caravel.serialization.arrays")

@@ -1,15 +1,17 @@
 """Decides whether a recomputation of an output is known to give the same bytes.
 
 Many objects pickle caches, counters or random IDs of the process that built them. No list of
-reducers covers them all, so a worker stores each output that has an unlisted type durably.
+reducers covers them all, so of an output that has an unlisted type only the arrays are recomputed.
 """
 
 import functools
+import itertools
 import re
 from collections.abc import Iterable
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT, MIB
+from caravel.protocol.output_forms import MAX_TYPE_NAME_LENGTH
 from caravel.serialization.classes import get_copied_class_token, get_package_name
 from caravel.serialization.custom_states import omits_attributes
 from caravel.serialization.modules.locations import SCRIPT_NAMES, USER_KINDS, get_module_kind
@@ -17,11 +19,17 @@ from caravel.serialization.reducers import get_global_name
 
 _MAX_SEARCHED_BUFFER_SIZE = 1 * MIB
 _STABLE_PACKAGE_NAMES = frozenset(
-    {"builtins", "caravel", "numpy", "pyarrow", "shapely"}
+    {"builtins", "caravel", "numpy", "pyarrow", "shapely", "affine"}
     | {"abc", "array", "collections", "datetime", "decimal", "enum", "fractions", "ipaddress"}
     | {"pathlib", "pickle", "re", "types", "uuid", "zoneinfo"}
 )
-# Each instance of a masked pandas dtype is a singleton that pickles its cache, so none is listed.
+_NULLABLE_TYPE_NAMES = (
+    *(f"{prefix}{size}" for prefix in ("Int", "UInt") for size in (8, 16, 32, 64)),
+    *("Float32", "Float64", "Boolean"),
+)
+NULLABLE_DTYPE_NAMES = frozenset(f"{name}Dtype" for name in _NULLABLE_TYPE_NAMES)
+NULLABLE_ARRAY_NAMES = frozenset({"IntegerArray", "FloatingArray", "BooleanArray"})
+_GEOSPATIAL_PACKAGE_NAMES = frozenset({"affine", "geopandas", "pyproj", "rasterio", "rioxarray"})
 _STABLE_CLASS_NAMES = {
     "pandas": {
         *("DataFrame", "Series", "BlockManager", "SingleBlockManager"),
@@ -30,12 +38,21 @@ _STABLE_CLASS_NAMES = {
         *("CategoricalIndex", "Categorical", "CategoricalDtype"),
         *("DatetimeArray", "TimedeltaArray", "DatetimeTZDtype", "Timestamp", "Timedelta"),
         *("ArrowStringArray", "StringArray", "StringDtype", "NAType", "NaTType"),
-        *("Day", "Hour", "Minute", "Second"),
+        *("Day", "Hour", "Minute", "Second", "Week", "MonthBegin", "MonthEnd"),
+        *("QuarterBegin", "QuarterEnd", "YearBegin", "YearEnd"),
+        *NULLABLE_ARRAY_NAMES,
+        *NULLABLE_DTYPE_NAMES,
     },
     "xarray": {
         *("DataArray", "Dataset", "Variable", "IndexVariable"),
         *("PandasIndex", "PandasIndexingAdapter"),
     },
+    "rasterio": {"CRS", "Profile", "Window", "BoundingBox", "ColorInterp", "Resampling"},
+    "rioxarray": {"RasterArray", "RasterDataset"},
+    "pyproj": {"CRS", "Geod"},
+    "geopandas": {"GeoDataFrame", "GeoSeries", "GeometryArray", "GeometryDtype"},
+    "PIL": {"Image"},
+    "operator": {"methodcaller"},
     "scipy": {f"{name}_{kind}" for name in ("coo", "csc", "csr") for kind in ("array", "matrix")},
     "torch": {"Tensor", "Parameter", "TypedStorage", "UntypedStorage", "Size", "dtype"},
     "typing": {"Generic"},
@@ -45,8 +62,9 @@ _STABLE_CLASS_NAMES = {
 
 class OutputStability:
     def __init__(self) -> None:
-        self.is_verified = True  # Of the output that this executor has serialized last.
-        self.has_globals = False  # Likewise. See `TaskOutput`.
+        # Of the output that this executor has serialized last. See `TaskOutput`.
+        self.unverified_name = ""
+        self.has_globals = False  # Likewise.
         self._package_pattern: re.Pattern[bytes] | None = None
 
     def set_package_directories(self, directories: Iterable[bytes]) -> None:
@@ -56,11 +74,19 @@ class OutputStability:
 
     def check_objects(self, object_types: Iterable[type], definitions: Iterable[Any]) -> None:
         """`definitions` are the classes and functions in the output."""
-        if not (
-            all(map(_has_stable_instances, object_types))
-            and all(map(_is_stable_definition, definitions))
-        ):
-            self.is_verified = False
+        if unverified_items := [
+            *itertools.filterfalse(has_stable_instances, object_types),
+            *itertools.filterfalse(_is_stable_definition, definitions),
+        ]:
+            self.mark_unverified(min(map(_describe_definition, unverified_items)))
+
+    def check_source_paths(self, object_types: Iterable[type]) -> None:
+        """The output has the `source` of an xarray object. A raster's is often a temporary file."""
+        if not _GEOSPATIAL_PACKAGE_NAMES.isdisjoint(map(get_package_name, object_types)):
+            self.mark_unverified("the source path of a raster")
+
+    def mark_unverified(self, name: str) -> None:
+        self.unverified_name = self.unverified_name or name
 
     def check_segments(self, segments: list[bytes | memoryview]) -> None:
         if (pattern := self._package_pattern) and any(
@@ -68,17 +94,15 @@ class OutputStability:
             for segment in segments
             if type(segment) is bytes or len(segment) <= _MAX_SEARCHED_BUFFER_SIZE
         ):
-            self.is_verified = False
+            self.mark_unverified("a path of package data")
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def _has_stable_instances(cls: type) -> bool:
+def has_stable_instances(cls: type) -> bool:
     if get_module_kind(cls.__module__) in USER_KINDS or get_copied_class_token(cls):
         # Such a class's constructor may assign a timestamp, which is no part of its value.
-        return not omits_attributes(cls) and all(map(_has_stable_instances, cls.__bases__))
+        return not omits_attributes(cls) and all(map(has_stable_instances, cls.__bases__))
     package_name = get_package_name(cls)
-    if cls.__name__ == "MaskedArray":  # The bytes below its mask may be uninitialized.
-        return False
     return (
         package_name in _STABLE_PACKAGE_NAMES
         or cls.__name__ in _STABLE_CLASS_NAMES.get(package_name, ())
@@ -86,10 +110,14 @@ def _has_stable_instances(cls: type) -> bool:
     )
 
 
+def _describe_definition(definition: Any) -> str:
+    return f"{definition.__module__}.{definition.__qualname__}"[:MAX_TYPE_NAME_LENGTH]
+
+
 def _is_stable_definition(definition: Any) -> bool:
     """Code that is pickled by value has a list of the imported submodules, and random IDs."""
     is_class = isinstance(definition, type)
-    if is_class and not _has_stable_instances(definition):  # A column names only the class.
+    if is_class and not has_stable_instances(definition):  # A column names only the class.
         return False
     if is_class and (definition.__module__ == "builtins" or get_copied_class_token(definition)):
         return True

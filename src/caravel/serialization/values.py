@@ -9,15 +9,13 @@
    can use without a copy.
 """
 
-import contextlib
 import functools
 import io
-import itertools
 import pickle
 import re
 import struct
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 import xxhash
 
@@ -29,17 +27,21 @@ from caravel.serialization.container_views import load_and_release_items
 from caravel.serialization.generators import mark_shared_generators
 from caravel.serialization.nan_objects import is_named_nan
 from caravel.serialization.output_links import OutputLinker
+from caravel.serialization.output_pickler import OutputPickler
 from caravel.serialization.output_stability import output_stability
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences
 from caravel.serialization.task_state.live_state import find_constant_table
 
+Segments = list[bytes | memoryview]
+_PicklerT = TypeVar("_PicklerT", bound=ValuePickler)
+
 BUFFER_ALIGNMENT = 64
 MIN_ALIGNED_BYTES_SIZE = 512 * KIB
 
-_SCALAR_FORMAT = b"\x01"
+SCALAR_FORMAT = b"\x01"
 _PICKLE_FORMAT = b"\x02"
 _BUFFERS_FORMAT = b"\x03"
-_BYTES_FORMAT = b"\x04"
+BYTES_FORMAT = b"\x04"
 _ALIGNED_BYTES_FORMAT = b"\x05"
 _BUFFERS_HEADER = struct.Struct("<cIQ")
 # STACK_GLOBAL and EXT1 to EXT4: how a pickle of protocol 4 or later names a class or a function.
@@ -53,26 +55,48 @@ class _CanonicalUnpickler(pickle.Unpickler):
 
 def serialize_value(
     value: Any, references: CodeReferences | None = None, is_output: bool = False
-) -> list[bytes | memoryview]:
+) -> Segments:
     """Return byte segments whose concatenation is the stored form. Large buffers are not copied.
 
     A client passes `references` to collect the code that must be sent with the value. With
     `is_output`, the value may refer to the constants of the running task.
     """
+    if (segments := serialize_plain_value(value, references)) is not None:
+        return segments
+    create_pickler = functools.partial(ValuePickler, references)
+    pickler = _pickle_object(value, create_pickler, _create_linker() if is_output else None)
+    return build_segments(pickler.chunks, pickler.buffers)
+
+
+def serialize_plain_value(value: Any, references: CodeReferences | None) -> Segments | None:
+    """Return None if `value` needs a pickler."""
     value_type = type(value)
     if value_type is bytes:
         if len(value) >= MIN_ALIGNED_BYTES_SIZE:
             return [_ALIGNED_BYTES_FORMAT.ljust(BUFFER_ALIGNMENT, b"\0"), value, b"\0"]
         is_small = len(value) < MIN_OUT_OF_BAND_SIZE
-        return [_BYTES_FORMAT + value] if is_small else [_BYTES_FORMAT, value]
+        return [BYTES_FORMAT + value] if is_small else [BYTES_FORMAT, value]
     is_number = value_type in NUMBER_TYPES and not is_named_nan(value, references is not None)
     if is_number or (value_type is str and len(value) < MIN_OUT_OF_BAND_SIZE):
-        return [_SCALAR_FORMAT + pickle.dumps(value, PICKLE_PROTOCOL)]
+        return [SCALAR_FORMAT + pickle.dumps(value, PICKLE_PROTOCOL)]
     is_array = value_type.__name__ == "ndarray" and value_type.__module__ == "numpy"
     if is_array and references is None and (parts := _import_array_pickler()(value)):
-        return _build_segments(*parts)
-    table = find_constant_table() if is_output else None
-    return _pickle_object(value, references, OutputLinker(table) if table else None)
+        return build_segments(*parts)
+    return None
+
+
+def pickle_output(value: Any, format_version: int) -> OutputPickler:
+    pickler = _pickle_object(
+        value, functools.partial(OutputPickler, format_version), _create_linker()
+    )
+    if pickler.has_source_path:
+        output_stability.check_source_paths(pickler.object_types)
+    return pickler
+
+
+def _create_linker() -> OutputLinker | None:
+    table = find_constant_table()
+    return OutputLinker(table) if table else None
 
 
 @functools.cache
@@ -84,12 +108,12 @@ def _import_array_pickler() -> Any:
 
 def _pickle_object(
     value: Any,
-    references: CodeReferences | None,
+    create_pickler: Callable[[bool], _PicklerT],
     linker: OutputLinker | None = None,
     aliases: Any = None,
-) -> list[bytes | memoryview]:
+) -> _PicklerT:
     for flattens_mutable_items in (True, False):
-        pickler = ValuePickler(references, flattens_mutable_items)
+        pickler = create_pickler(flattens_mutable_items)
         pickler.aliases, pickler.linker = aliases, linker
         try:
             pickler.dump(value)
@@ -98,25 +122,27 @@ def _pickle_object(
             continue
     if linker is not None and linker.splits_shared_objects(value):
         linker.is_enabled = False
-        return _pickle_object(value, references, linker)
+        return _pickle_object(value, create_pickler, linker)
     if aliases := pickler.find_aliases():
-        return _pickle_object(value, references, linker, aliases)
-    if references is None:
+        return _pickle_object(value, create_pickler, linker, aliases)
+    if pickler.references is None:
         output_stability.check_objects(pickler.object_types, pickler.definitions)
         output_stability.has_globals |= pickler.has_globals
-        output_stability.is_verified &= not pickler.set_sorter.has_ties
+        if pickler.set_sorter.has_ties:
+            output_stability.mark_unverified("a set of objects")
         # A cache inside a library's object may count as a change of the state in one execution.
-        output_stability.is_verified &= linker is None or linker.is_state_unchanged is None
-    return _build_segments(pickler.chunks, pickler.buffers)
+        if linker is not None and linker.is_state_unchanged is not None:
+            output_stability.mark_unverified("a global object or function")
+    return pickler
 
 
-def _build_segments(chunks: list[bytes], buffers: list[memoryview]) -> list[bytes | memoryview]:
+def build_segments(chunks: list[bytes], buffers: list[memoryview]) -> Segments:
     if not buffers:
         return [_PICKLE_FORMAT + chunks[0], *chunks[1:]]
     pickle_size = sum(map(len, chunks))
     header = _BUFFERS_HEADER.pack(_BUFFERS_FORMAT, len(buffers), pickle_size)
     header += struct.pack(f"<{len(buffers)}Q", *map(len, buffers))
-    segments: list[bytes | memoryview] = [header + chunks[0], *chunks[1:]]
+    segments: Segments = [header + chunks[0], *chunks[1:]]
     offset = len(header) + pickle_size
     for buffer in buffers:
         if padding_size := -offset % BUFFER_ALIGNMENT:
@@ -126,43 +152,7 @@ def _build_segments(chunks: list[bytes], buffers: list[memoryview]) -> list[byte
     return segments
 
 
-def serialize_output(
-    value: Any, expected_digest: bytes | None, is_earlier_run: bool = False
-) -> list[bytes | memoryview]:
-    """Like `serialize_value`, but a recomputed output keeps the format of its commit.
-
-    It also sets `is_verified` and `has_globals` of `output_stability`.
-    """
-    earlier_forms = _iterate_earlier_forms(value)
-    if is_earlier_run and expected_digest is not None:
-        # Pickling can change an object, such as by creating its `__dict__`, so 0.4.0 comes first.
-        with contextlib.suppress(Exception):
-            earlier_forms = itertools.chain([next(earlier_forms)], earlier_forms)
-    output_stability.is_verified, output_stability.has_globals = True, False
-    segments = serialize_value(value, is_output=True)
-    output_stability.check_segments(segments)
-    if expected_digest is None or compute_segments_digest(segments) == expected_digest:
-        return segments
-    with contextlib.suppress(Exception):  # An earlier release may be unable to pickle `value`.
-        for old_segments in earlier_forms:
-            if compute_segments_digest(old_segments) == expected_digest:
-                return old_segments
-    return segments
-
-
-def _iterate_earlier_forms(value: Any) -> Iterator[list[bytes | memoryview]]:
-    from caravel.serialization.release_0_4.canonical import iterate_pickles  # Few restores need it.
-
-    if type(value) is bytes:  # As in Caravel 0.1.
-        yield [_BYTES_FORMAT, value]
-    elif type(value) is float:
-        yield [_SCALAR_FORMAT + pickle.dumps(value, PICKLE_PROTOCOL)]
-    else:
-        for pickler in iterate_pickles(value):
-            yield _build_segments(pickler.chunks, pickler.buffers)
-
-
-def compute_segments_digest(segments: list[bytes | memoryview]) -> bytes:
+def compute_segments_digest(segments: Segments) -> bytes:
     hasher = xxhash.xxh3_128()
     for segment in segments:
         hasher.update(segment)
@@ -183,7 +173,7 @@ def is_plain_value(data: bytes) -> bool:
     value_format = data[:1]
     if value_format == _PICKLE_FORMAT:
         return _GLOBAL_OPCODE.search(data) is None
-    return value_format in (_BYTES_FORMAT, _SCALAR_FORMAT)
+    return value_format in (BYTES_FORMAT, SCALAR_FORMAT)
 
 
 def is_aligned_bytes(data: memoryview) -> bool:
@@ -196,9 +186,9 @@ def deserialize_value(data: memoryview | bytes, is_shared: bool = False) -> Any:
     `is_shared` says that it is an input of the running task and of others.
     """
     value_format = data[:1]
-    if value_format == _SCALAR_FORMAT:
+    if value_format == SCALAR_FORMAT:
         return pickle.loads(data[1:])
-    if value_format == _BYTES_FORMAT:
+    if value_format == BYTES_FORMAT:
         return bytes(data[1:])
     if value_format == _PICKLE_FORMAT:
         return load_and_release_items(load_pickle, data[1:], [], is_shared)
@@ -218,7 +208,7 @@ def split_value(data: memoryview | bytes) -> tuple[memoryview, list[memoryview]]
     view = memoryview(data)
     if view[:1] == _BUFFERS_FORMAT:
         return _split_buffers(view)
-    return (view[1:], []) if view[:1] in (_SCALAR_FORMAT, _PICKLE_FORMAT) else None
+    return (view[1:], []) if view[:1] in (SCALAR_FORMAT, _PICKLE_FORMAT) else None
 
 
 def _split_buffers(view: memoryview) -> tuple[memoryview, list[memoryview]]:

@@ -1,0 +1,28 @@
+"""What a recomputation needs, besides its task, to give the committed output.
+
+The remainder of an output with an unverified type is all of it but the buffers of its arrays.
+"""
+
+from caravel.protocol.limits import KIB, MAX_INLINE_OUTPUT_SIZE, MIB
+from caravel.protocol.structs import Record
+
+# 0 is the format of 0.5.0 and earlier. 1 keeps overlapping views, and omits the caches of dtypes.
+OUTPUT_FORMAT_VERSION = 0
+
+# These limit a compressed remainder. An output whose remainder is larger is stored whole.
+MAX_REMAINDER_SIZE = 256 * KIB
+MAX_REMAINDER_BASE_SIZE = 8 * KIB  # The spec of each task of its function has a copy.
+MAX_TOTAL_REMAINDER_SIZE = 24 * MIB  # Per run. Beyond it, only the next size is accepted.
+MIN_REMAINDER_SIZE_LIMIT = MAX_INLINE_OUTPUT_SIZE
+MAX_TYPE_NAME_LENGTH = 100
+
+
+class Remainder(Record):
+    data: bytes  # Compressed.
+    base_digest: bytes = b""  # Of the remainder whose content is the compression dictionary.
+
+
+class CommittedForm(Record):
+    format_version: int
+    value_digest: bytes = b""  # See `TaskOutput`.
+    remainder: Remainder | None = None

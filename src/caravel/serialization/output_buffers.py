@@ -1,0 +1,116 @@
+"""Decides which buffers of an output a recomputation reproduces, and computes their digests.
+
+Imported only by processes that have loaded NumPy.
+"""
+
+import gc
+import math
+import types
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from caravel.protocol.limits import KIB
+from caravel.serialization.array_memory import Array
+from caravel.serialization.arrays import list_axes_in_memory_order
+from caravel.serialization.classes import get_package_name
+from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE
+from caravel.serialization.output_pickler import OutputPickler
+from caravel.serialization.output_stability import has_stable_instances
+from caravel.serialization.task_state.buffers import find_memory_owner
+
+_CHUNK_SIZE = 256 * KIB  # It stays in the CPU's cache between its masking and its hashing.
+_MAX_VISITED_OBJECT_COUNT = 200_000
+# Their fitted objects hold uninitialized workspaces, timings, and sums in the order of threads.
+_MODEL_PACKAGE_NAMES = frozenset({"scipy", "sklearn", "statsmodels"})
+_SKIPPED_TYPES = type, types.ModuleType, str, int, float, bytes, types.NoneType
+
+
+class OutputBuffers:
+    """The bytes below a mask may be uninitialized, so no digest here depends on them."""
+
+    def __init__(self, pickler: OutputPickler) -> None:
+        self._pickler = pickler
+        self._masks: dict[int, Array] = {}  # By buffer index, in the order of the buffer's items.
+        # Of the largest array whose masked elements are not in a buffer of its own, or else 0.
+        self.exposed_size = 0
+        indices = {id(array): index for index, array in pickler.buffer_arrays.items()}
+        for data, mask in pickler.masked_arrays:
+            if data.dtype.hasobject or (mask.dtype.names is None and not mask.any()):
+                continue
+            index = indices.get(id(data))
+            if (
+                index is None
+                or index in self._masks
+                or mask.dtype.names
+                or _is_compacted(data, pickler.buffers[index])
+            ):
+                self.exposed_size = max(self.exposed_size, data.nbytes)
+            else:
+                self._masks[index] = _flatten_mask(mask, data)
+
+    @property
+    def has_masks(self) -> bool:
+        return bool(self._masks)
+
+    def compute_digest(self, index: int) -> bytes:
+        buffer, mask = self._pickler.buffers[index], self._masks.get(index)
+        return xxhash.xxh3_128_digest(buffer) if mask is None else _hash_unmasked(buffer, mask)
+
+    def select_array_indices(self, value: object) -> set[int]:
+        """Return the buffers of the arrays and tensors that `value` holds.
+
+        That excludes an array that a library builds for its pickle, or keeps inside a model.
+        """
+        owner_ids = _collect_owner_ids(value)
+        arrays = self._pickler.buffer_arrays.items()
+        indices = {index for index, array in arrays if id(find_memory_owner(array)) in owner_ids}
+        buffers = self._pickler.buffers
+        tensor_indices = self._pickler.tensor_indices
+        return indices | {x for x in tensor_indices if len(buffers[x]) >= MIN_OUT_OF_BAND_SIZE}
+
+
+def _is_compacted(array: Array, buffer: memoryview) -> bool:
+    return len(buffer) != array.nbytes
+
+
+def _flatten_mask(mask: Array, data: Array) -> Array:
+    if axes := list_axes_in_memory_order(data):
+        mask, data = mask.transpose(axes), data.transpose(axes)
+    return mask.ravel("F" if data.flags.fnc else "C")
+
+
+def _hash_unmasked(buffer: memoryview, mask: Array) -> bytes:
+    """The digest covers the mask too, which may be in the saved part of the output."""
+    item_size = len(buffer) // len(mask)
+    words = np.frombuffer(buffer, f"u{math.gcd(item_size, 8)}").reshape(len(mask), -1)
+    hasher, chunk_length = xxhash.xxh3_128(np.packbits(mask).data), _CHUNK_SIZE // item_size + 1
+    for start in range(0, len(mask), chunk_length):
+        chunk, chunk_mask = words[start : start + chunk_length], mask[start : start + chunk_length]
+        hasher.update((chunk * ~chunk_mask[:, None] if chunk_mask.any() else chunk).data)
+    return hasher.digest()
+
+
+def _collect_owner_ids(value: object) -> set[int]:
+    """Return the `id` of each object that owns the memory of an array in `value`."""
+    owner_ids, visited_ids = set(), set[int]()
+    pending: list[Any] = [value]
+    while pending and len(visited_ids) < _MAX_VISITED_OBJECT_COUNT:
+        item = pending.pop()
+        cls = type(item)
+        if issubclass(cls, _SKIPPED_TYPES) or id(item) in visited_ids:
+            continue
+        visited_ids.add(id(item))
+        if issubclass(cls, np.ndarray):
+            owner_ids.add(id(find_memory_owner(item)))
+        if cls is types.FunctionType:
+            pending += item.__closure__, item.__defaults__
+        elif not _is_model_class(cls):
+            pending += gc.get_referents(item)
+    return owner_ids
+
+
+def _is_model_class(cls: type) -> bool:
+    is_in_package = not _MODEL_PACKAGE_NAMES.isdisjoint(map(get_package_name, cls.__mro__))
+    return is_in_package and not has_stable_instances(cls)
