@@ -86,6 +86,17 @@ class DiskSpace(Message):
     refused_namespaces: list[bytes] = []
 
 
+class MeasureBacklog(Message):
+    """Returns `BlobBacklog`. Only for nodes."""
+
+    blob_size: Size
+
+
+class BlobBacklog(Message):
+    duration_s: float  # Until the replica would have received its pending uploads and this blob.
+    has_space: bool
+
+
 class GetBucketClaim(Message):
     """Returns `BucketClaim`. Only for nodes, and only with object storage."""
 
@@ -101,6 +112,7 @@ class BucketClaim(Message):
 RequestBody = (
     Ping
     | MeasureDisk
+    | MeasureBacklog
     | GetBucketClaim
     | ReadChunk
     | FindBlobs
@@ -188,6 +200,7 @@ BlobResult = (
     | BlobMissing
     | Ping
     | DiskSpace
+    | BlobBacklog
     | BucketClaim
     | RelayFailed
     | SignedUpload

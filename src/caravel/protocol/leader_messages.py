@@ -1,5 +1,6 @@
 """Messages between the leaders of different shards. They are hints, so any may be lost."""
 
+from caravel.protocol.blob_pins import PinIdBatch
 from caravel.protocol.client_messages import Redirect
 from caravel.protocol.shard_map import ShardVersion
 from caravel.protocol.structs import Message
@@ -24,11 +25,23 @@ class AddressReport(Message):
     version: ShardVersion
 
 
+class CheckPins(Message):
+    """The sender holds these pins for the recipient's runs. `ObsoletePins` may follow."""
+
+    pin_ids: PinIdBatch
+
+
+class ObsoletePins(Message):
+    """No run references these pins of the recipient, and none ever will."""
+
+    pin_ids: PinIdBatch
+
+
 class Acknowledgement(Message):
     """Shows the sender that it still reaches the shard's leader."""
 
     shard_count: int | None = None  # Of that leader's shard map, in the reply to `AddressReport`.
 
 
-LeaderMessage = BacklogReport | AddressReport
+LeaderMessage = BacklogReport | AddressReport | CheckPins | ObsoletePins
 LeaderReply = Acknowledgement | Redirect

@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 
+from caravel.protocol.blob_pins import ShardIndex, build_pin_id
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId, build_output_blob_id
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_SUMMARIZED_INPUT_COUNT
 from caravel.protocol.placement import InputSummary, TaskEstimate
@@ -43,13 +44,19 @@ class OutputReference(Record):
     has_globals: bool = False  # See `TaskOutput`.
     is_unverified: bool = False  # Likewise.
     copy_holders: tuple[WorkerId, ...] = ()  # Further sources. A hint that the leader adds.
+    # The shard that stores the blob under a pin of `source_run_id`, if that is not the run's own.
+    blob_shard_index: ShardIndex | None = None
 
     def __post_init__(self) -> None:
         if not 0 <= self.size <= MAX_OUTPUT_SIZE:
             self.size = clamp_size(self.size)
 
     def get_blob_id(self, run_id: RunId) -> BlobId:
-        return build_output_blob_id(self.source_run_id or run_id, self.digest)
+        """Return the ID by which runs reference and read the blob. It may be that of a pin."""
+        run_id = self.source_run_id or run_id
+        if self.blob_shard_index is None:
+            return build_output_blob_id(run_id, self.digest)
+        return build_pin_id(run_id, self.digest, self.blob_shard_index)
 
     @property
     def size_per_reader(self) -> int:
@@ -120,6 +127,8 @@ class TaskSpec(Record):
     random_seed: bytes = b""  # See `build_task_seed`.
     is_recovery: bool = False  # A restore, or a task that has lost an owner.
     is_nested: bool = False  # A task has submitted its run.
+    # Of a run output or a checkpoint: how many such tasks its run has. Their uploads are spread.
+    durable_task_count: int = 0
 
 
 class TaskOutput(Record):
@@ -140,6 +149,7 @@ class TaskOutput(Record):
     has_globals: bool = False
     is_unverified: bool = False  # It has a type whose bytes may depend on its process.
     needs_checkpoint: bool = False  # See `TaskSucceeded`.
+    blob_shard_index: ShardIndex | None = None  # Another shard that has logged a pin for it.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

@@ -1,5 +1,6 @@
 """Messages between a worker and a shard leader."""
 
+from caravel.protocol.blob_pins import CheckedPinId
 from caravel.protocol.client_messages import MembershipVersion, Redirect
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.lifetimes import NodeLifetime
@@ -9,6 +10,7 @@ from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.shard_map import ShardMap
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import (
+    BlobReceipt,
     OutputReference,
     TaskFailure,
     TaskOutput,
@@ -148,9 +150,25 @@ class RunningTasks(Message):
     logs: list[tuple[int, int, str]]  # (task_index, epoch, text)
 
 
+class RequestPin(Message):
+    """Asks the shard to keep an uploaded blob for a run of another. The reply is `PinResult`."""
+
+    request_id: int
+    pin_id: CheckedPinId
+    receipts: list[BlobReceipt]
+
+
 AnyTaskCommand = CommitTask | ClaimTasks | FailAttempt | RestoreOutputs | AdoptOutputs
 UnloggedMessage = (
-    RunningTasks | Register | Heartbeat | Load | Delegate | RequestOffer | CollectInputs | HandOver
+    RunningTasks
+    | Register
+    | Heartbeat
+    | Load
+    | Delegate
+    | RequestOffer
+    | CollectInputs
+    | HandOver
+    | RequestPin
 )
 WorkerToStore = AnyTaskCommand | UnloggedMessage
 
@@ -168,6 +186,11 @@ class CommandResult(Message):
     summary: RunSummary | None = None  # Set with `specs`, unless the run has finished.
     loads: list[Load] = []
     is_pinned: bool = False  # See `Offer`.
+
+
+class PinResult(Message):
+    request_id: int
+    is_pinned: bool
 
 
 class PeerLoads(Message):
@@ -290,6 +313,7 @@ StoreToWorker = (
     CommandResult
     | CodeBlobs
     | InputCopies
+    | PinResult
     | PeerLoads
     | OutputsMoved
     | OutputsConsumed

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from caravel.protocol.blob_pins import PinId
 from caravel.protocol.client_messages import (
     DeleteRun,
     PutUser,
@@ -54,6 +55,13 @@ class CancelActiveRun(Message):
     slot_s: float = 0.0
 
 
+class AddPin(Message):
+    """Keeps a blob for a run of another shard, if `receipts` are current."""
+
+    pin_id: PinId
+    receipts: list[BlobReceipt]
+
+
 class OperationPart(Message):
     """A part of an encoded operation that is too large for one entry. `JoinParts` follows the last.
 
@@ -78,6 +86,7 @@ ClientOperation = (
     | WithdrawRun
     | JoinParts
     | ReserveKey
+    | AddPin
 )
 Outcome = RunId | CaravelError | None
 
@@ -116,6 +125,12 @@ class ReleaseConsumedOutputs(Message):
     run_id: RunId
 
 
+class RemovePins(Message):
+    """The shard of their runs has reported these pins as obsolete."""
+
+    pin_ids: list[PinId]
+
+
 ShardCommand = (
     ClientCommand
     | ReleaseWorker
@@ -124,6 +139,7 @@ ShardCommand = (
     | OperationPart
     | AddWorkerCapacity
     | ReleaseConsumedOutputs
+    | RemovePins
 )
 Command = AnyTaskCommand | ShardCommand
 

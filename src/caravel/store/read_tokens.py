@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from caravel.protocol.blob_pins import resolve_blob_id
 from caravel.protocol.client_messages import RunResult, SubmitRun
 from caravel.protocol.errors import PermissionDeniedError
 from caravel.protocol.identifiers import BlobId
@@ -20,7 +21,7 @@ _TOKEN_SIZE = 16
 
 def create_read_token(cluster_secret: bytes, principal: Principal, blob_id: BlobId) -> bytes:
     """Return the proof that `principal`, and nobody else, may read `blob_id`."""
-    message = b"read\0" + principal.name.encode() + b"\0" + blob_id
+    message = b"read\0" + principal.name.encode() + b"\0" + resolve_blob_id(blob_id)
     return hmac.digest(cluster_secret, message, "sha256")[:_TOKEN_SIZE]
 
 

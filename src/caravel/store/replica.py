@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 
 from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.blob_pins import is_pin_id
 from caravel.protocol.client_messages import SetShardAddresses
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.membership import Role
@@ -129,10 +130,10 @@ class Replica:
             self.raft.request_erasure()
         for collection in effects.collections:
             self.blobs.send_event(collection)
-        if effects.referenced_blob_ids:
-            self.blobs.send_event(BlobsReferenced(effects.referenced_blob_ids))
-        if effects.released_blob_ids:
-            self.blobs.send_event(BlobsReleased(effects.released_blob_ids))
+        if blob_ids := list(itertools.filterfalse(is_pin_id, effects.referenced_blob_ids)):
+            self.blobs.send_event(BlobsReferenced(blob_ids))
+        if blob_ids := list(itertools.filterfalse(is_pin_id, effects.released_blob_ids)):
+            self.blobs.send_event(BlobsReleased(blob_ids))
 
     def apply_membership(self, nonces: dict[int, int], replica_count: int) -> None:
         self.state.ledger.apply_membership(nonces, replica_count)

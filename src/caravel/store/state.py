@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Sequence
 
 import msgspec
 
+from caravel.protocol.blob_pins import PinId, is_pin_id, resolve_blob_id
 from caravel.protocol.client_messages import (
     DeleteRun,
     PutUser,
@@ -31,6 +32,7 @@ from caravel.protocol.worker_messages import CommitTask, StoreToWorker, TaskComm
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.commands import (
     AbandonDeclinedTask,
+    AddPin,
     AddRetry,
     AddRun,
     AddWorkerCapacity,
@@ -43,6 +45,7 @@ from caravel.store.commands import (
     Outcome,
     ReleaseConsumedOutputs,
     ReleaseWorker,
+    RemovePins,
     ShardCommand,
     decode_joined_operation,
 )
@@ -227,6 +230,8 @@ class ShardState:
         elif isinstance(command, ReleaseConsumedOutputs):
             if run := self.table.runs.get(command.run_id):
                 run.release_temporary_outputs(run.list_consumed_temporary_indices())
+        elif isinstance(command, RemovePins):
+            self._remove_pins(command.pin_ids)
         elif isinstance(command, AbandonDeclinedTask):
             self.table.abandon_declined_task(command.run_id, command.task_index, command.epoch)
         else:
@@ -250,6 +255,8 @@ class ShardState:
                 return self._withdraw_run(run_id)
             case ReserveKey():
                 return self._reserve_key(operation)
+            case AddPin():
+                return self._add_pin(operation)
             case DeleteRun(run_id):
                 return self._delete_run(run_id)
             case SetShardAddresses():
@@ -315,6 +322,22 @@ class ShardState:
         elif keyed_run[1] != fingerprint:
             return build_key_error(keyed_run[0], key)
         return None
+
+    def _add_pin(self, operation: AddPin) -> Outcome:
+        pin_id, blob_id = operation.pin_id, resolve_blob_id(operation.pin_id)
+        if pin_id in self.history.find_pins(self.change_index, [blob_id]):
+            return None
+        if not self.ledger.are_receipts_current(operation.receipts, [blob_id]):
+            return StaleReceiptsError(f"the receipts of blob_id={blob_id.hex()} are outdated")
+        self.history.add_pin(self._advance_change_index(), pin_id)
+        self._effects.referenced_blob_ids.append(blob_id)
+        return None
+
+    def _remove_pins(self, pin_ids: list[PinId]) -> None:
+        held_pins = self.history.find_pins(self.change_index, list(map(resolve_blob_id, pin_ids)))
+        if pins := {pin_id: held_pins[pin_id] for pin_id in pin_ids if pin_id in held_pins}:
+            self.history.remove_pins(self._advance_change_index(), pins)
+            self._effects.released_blob_ids += map(resolve_blob_id, pins)
 
     def _withdraw_run(self, run_id: RunId) -> RunId | None:
         """Return `run_id` if it is saved. Otherwise refuse its submission from now on."""
@@ -383,6 +406,7 @@ class ShardState:
         return active_ids | self.history.find_referenced_blobs(self.change_index, blob_ids)
 
     def list_referenced_blobs(self, after_id: BlobId, limit: int) -> list[BlobId]:
+        """Omit the IDs of pins, whose blobs are on other shards. They sort after all others."""
         blob_ids = self.history.list_referenced_blobs(after_id, limit)
         blob_ids.update(self._active_blob_counts)
-        return heapq.nsmallest(limit, (blob_id for blob_id in blob_ids if blob_id > after_id))
+        return heapq.nsmallest(limit, (x for x in blob_ids if x > after_id and not is_pin_id(x)))

@@ -39,6 +39,11 @@ _sync_file_range = ctypes.CDLL(None, use_errno=True).sync_file_range
 _sync_file_range.argtypes = ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint
 
 
+def get_min_free_size(total_size: int) -> int:
+    """Return the space that uploads leave on a disk of `total_size`."""
+    return min(MIN_FREE_BLOB_DISK_SIZE, total_size // 20)
+
+
 class BlobFiles:
     """A blob gets its final name only after its content is verified and synced."""
 
@@ -96,7 +101,7 @@ class BlobFiles:
 
     def check_free_space(self, write_size: int, blob_ids: Iterable[BlobId]) -> None:
         usage = shutil.disk_usage(self._root)
-        min_free_size = min(MIN_FREE_BLOB_DISK_SIZE, usage.total // 20)
+        min_free_size = get_min_free_size(usage.total)
         if usage.free - write_size < min_free_size:
             for namespace in map(get_blob_namespace, blob_ids):
                 self._refusal_expiry_times[namespace] = time.monotonic() + _REFUSAL_LIFETIME_S

@@ -32,6 +32,7 @@ class Flow:
     unreceived_size: int  # Of what the sender has so far.
     on_grant: Callable[[int], None]
     min_round_trip_s: float = 0.0
+    is_background: bool = False
     granted_size: int = 0
     received_size: int = 0
     sequence_number: int = dataclasses.field(default_factory=itertools.count().__next__)
@@ -61,6 +62,11 @@ class LinkScheduler:
         due_times[group_id] = min(start_time + size / _NOMINAL_RATE, now + _MAX_UPLOAD_DELAY_S)
         return due_times[group_id]
 
+    def estimate_delay_s(self, size: int) -> float:
+        """Return when a further upload of `size` bytes would end, if it went last."""
+        size += sum([flow.unreceived_size for flow in self._flows if not flow.is_background])
+        return (size + self._unwritten_size) / self._meter.rate
+
     @contextlib.contextmanager
     def open_flow(self, flow: Flow) -> Iterator[None]:
         self._flows.add(flow)
@@ -83,7 +89,7 @@ class LinkScheduler:
         is_granted = asyncio.Event()
         for delay_s, timeout_at in (_BACKGROUND_DELAY_S, due_time), (_OVERDUE_REPAIR_DELAY_S, None):
             due_at = asyncio.get_running_loop().time() + delay_s
-            with self.open_flow(Flow(due_at, size, lambda _: is_granted.set())):
+            with self.open_flow(Flow(due_at, size, lambda _: is_granted.set(), is_background=True)):
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout_at(timeout_at):
                         await is_granted.wait()

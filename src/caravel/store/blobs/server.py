@@ -19,6 +19,7 @@ from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.collector import BlobCollector
 from caravel.store.blobs.disk_storage import DiskStorage
 from caravel.store.blobs.failure_log import FailureLog
+from caravel.store.blobs.files import get_min_free_size
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX
 from caravel.store.blobs.link_scheduler import Flow, LinkScheduler
 from caravel.store.blobs.reader import BlobReader
@@ -218,6 +219,12 @@ class BlobServer:
         receipt = self._issue_receipt()
         if receipt.replica_index == OBJECT_STORAGE_INDEX and not request.is_sole_recipient:
             return messages.SoleRecipientRequired()
+        if isinstance(body, messages.MeasureBacklog):
+            if principal.role != "node":
+                raise BlobTransferError(f"role={principal.role!r} may not measure the backlog")
+            disk = await self._storage.measure_disk()
+            has_space = disk.free_size - body.blob_size >= get_min_free_size(disk.total_size)
+            return messages.BlobBacklog(self._scheduler.estimate_delay_s(body.blob_size), has_space)
         if isinstance(body, messages.FindBlobs):
             _check_write_permission(principal, body.blob_ids)
             tokens = body.read_tokens
@@ -254,6 +261,7 @@ class BlobServer:
             min(body.available_size, body.blob_size),
             lambda size: connection.send(messages.Grant(body.upload_id, size), expects_more=False),
             _get_min_round_trip_s(connection),
+            is_background=body.is_background,
         )
         upload = session.uploads[body.upload_id] = IncomingUpload(body, self._scheduler, flow)
         try:

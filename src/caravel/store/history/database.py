@@ -15,8 +15,8 @@ from caravel.protocol.errors import CorruptStateError
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId, compute_digest
 from caravel.protocol.limits import KIB, MIB
 from caravel.protocol.usage_messages import ListUsage, RunUsage, UserUsage
-from caravel.store.history import usage_tables
-from caravel.store.history.schema import MIRROR_INDEX_CLAUSES, PRIMARY_INDEX_CLAUSES, migrate_schema
+from caravel.store.history import pin_table, usage_tables
+from caravel.store.history.schema import NEVER_INDEX, migrate_schema, select_mirrored
 from caravel.store.history.search import plan_search
 from caravel.store.runs.record import decode_record
 from caravel.store.runs.reports import build_run_info
@@ -44,8 +44,6 @@ MAX_COUNTED_ARCHIVE_SIZE = 512 * KIB
 # A transaction needs its size in free disk space, for SQLite's write-ahead log.
 MAX_TRANSACTION_SIZE = 4 * MIB
 MAX_TRANSACTION_CHANGE_COUNT = 256
-# The change index of an event that `roll_back_changes` has undone, and that may never recur.
-NEVER_INDEX = 1 << 62
 
 _UNCOUNTED_RUNS = "FROM runs INDEXED BY runs_uncounted WHERE stored_size IS NULL"
 
@@ -73,12 +71,13 @@ class ChangeSet:
     tombstones: dict[RunId, tuple[int, int]] = dataclasses.field(default_factory=dict)
     # (user, key) -> (run_id, change_index, fingerprint)
     keys: dict[tuple[str, str], tuple[RunId, int, bytes]] = dataclasses.field(default_factory=dict)
+    pins: pin_table.PinRows = dataclasses.field(default_factory=dict)
     min_replay_index: int = 0
     size: int = 0
 
     @property
     def is_full(self) -> bool:
-        change_count = len(self.runs) + len(self.tombstones) + len(self.keys)
+        change_count = len(self.runs) + len(self.tombstones) + len(self.keys) + len(self.pins)
         return self.size >= MAX_TRANSACTION_SIZE or change_count >= MAX_TRANSACTION_CHANGE_COUNT
 
 
@@ -139,7 +138,7 @@ def prepare_database(path: Path) -> int:
 
 
 def _read_written_index(connection: sqlite3.Connection) -> int:
-    match _select_mirrored(connection, "SELECT written_index FROM progress {progress}", ()):
+    match select_mirrored(connection, "SELECT written_index FROM progress {progress}", ()):
         case [(int(written_index),)]:
             return written_index
     raise CorruptStateError("the table progress does not hold one integer")
@@ -168,25 +167,6 @@ def _read_min_replay_index(connection: sqlite3.Connection) -> int:
     raise CorruptStateError("the table replay_limit does not hold one integer")
 
 
-def _select_mirrored(
-    connection: sqlite3.Connection, statement: str, parameters: Sequence[Any]
-) -> list[tuple[Any, ...]]:
-    """Return the rows of `statement` if the tables and their mirrors give the same ones.
-
-    `{TABLE}` in `statement` marks the position of that table's index clause.
-    """
-    # One statement reads both copies from one snapshot, while another thread writes.
-    rows = connection.execute(
-        f"SELECT 0, * FROM ({statement.format_map(PRIMARY_INDEX_CLAUSES)}) UNION ALL "
-        f"SELECT 1, * FROM ({statement.format_map(MIRROR_INDEX_CLAUSES)})",
-        parameters,
-    ).fetchall()
-    primary_rows, mirror_rows = ([row[1:] for row in rows if row[0] == copy] for copy in (0, 1))
-    if primary_rows != mirror_rows:
-        raise CorruptStateError("a table of the history differs from its mirror index")
-    return primary_rows
-
-
 def check_structure(connection: sqlite3.Connection) -> None:
     connection.execute("PRAGMA shrink_memory")  # Cached pages would hide damage to the file.
     (check_result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
@@ -209,7 +189,8 @@ def may_have_runs(path: Path) -> bool:
     ):
         if not connection.execute("SELECT 1 FROM sqlite_master LIMIT 1").fetchall():
             return False  # A crash came before its schema was written.
-        return bool(connection.execute("SELECT 1 FROM runs LIMIT 1").fetchall())
+        statements = "SELECT 1 FROM runs LIMIT 1", "SELECT 1 FROM blob_pins LIMIT 1"
+        return any(connection.execute(statement).fetchall() for statement in statements)
     return True
 
 
@@ -244,6 +225,7 @@ def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
             [(run_id,) for run_id in changes.tombstones],
         )
         _delete_runs(connection, list(changes.tombstones))
+        pin_table.write_rows(connection, changes.pins, changes.min_replay_index)
         if changes.min_replay_index:
             for statement in (
                 "DELETE FROM released_references WHERE deleted_index <= ?",
@@ -276,6 +258,7 @@ def roll_back_changes(connection: sqlite3.Connection, change_index: int) -> None
         statement = "SELECT run_id FROM runs INDEXED BY runs_mirror WHERE finished_index > :index"
         run_ids = [run_id for (run_id,) in connection.execute(statement, parameters)]
         _delete_runs(connection, run_ids)
+        pin_table.roll_back_rows(connection, change_index)
         rows = [(run_id, NEVER_INDEX, NEVER_INDEX) for run_id in run_ids]
         execute_with_rows(connection, "INSERT INTO tombstones VALUES %s", rows)
         for statement in (
@@ -406,7 +389,7 @@ def read_run_indices(
         "SELECT finished_index, NULL FROM runs {runs} WHERE run_id = ?1 UNION ALL "
         "SELECT finished_index, deleted_index FROM tombstones {tombstones} WHERE run_id = ?1"
     )
-    return next(iter(_select_mirrored(connection, statement, (run_id,))), None)
+    return next(iter(select_mirrored(connection, statement, (run_id,))), None)
 
 
 def _verify_absence(connection: sqlite3.Connection, run_id: RunId) -> None:
@@ -427,7 +410,7 @@ def read_keyed_run(
         "SELECT run_id, fingerprint FROM idempotency_keys {idempotency_keys} "
         "WHERE user = ?1 AND key = ?2 AND change_index <= ?3"
     )
-    rows = _select_mirrored(connection, statement, (user, key, max_index))
+    rows = select_mirrored(connection, statement, (user, key, max_index))
     return rows[0] if rows else None
 
 
@@ -536,7 +519,7 @@ def _find_referenced_batch(
             )
         )"""
     parameters = [change_index, json.dumps(list(excluded_run_ids)), *blob_ids]
-    return {blob_id for (blob_id,) in _select_mirrored(connection, statement, parameters)}
+    return {blob_id for (blob_id,) in select_mirrored(connection, statement, parameters)}
 
 
 def read_blob_ids(
@@ -552,4 +535,4 @@ def read_blob_ids(
             ) FROM found WHERE blob_id IS NOT NULL LIMIT ?3 + 1
         ) SELECT blob_id FROM found WHERE blob_id > ?1"""
     parameters = [after_id, json.dumps(list(excluded_run_ids)), limit]
-    return [blob_id for (blob_id,) in _select_mirrored(connection, statement, parameters)]
+    return [blob_id for (blob_id,) in select_mirrored(connection, statement, parameters)]

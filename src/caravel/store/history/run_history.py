@@ -18,15 +18,17 @@ from typing import Any, Literal, TypeVar
 import msgspec
 
 from caravel.file_system import sync_path
+from caravel.protocol.blob_pins import PinId, resolve_blob_id
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, CorruptStateError
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, UserUsage
 from caravel.raft.background import abort_process
 from caravel.raft.state_machine import ExportedFile
-from caravel.store.history import database, scrub, usage_tables
+from caravel.store.history import database, pin_table, scrub, usage_tables
 from caravel.store.history.database import ChangeSet, DetailColumn, RunRow
 from caravel.store.history.export import HistoryExport
+from caravel.store.history.schema import NEVER_INDEX
 from caravel.store.history.search import matches_search
 from caravel.store.history.timed_thread import TimedThread
 from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error, is_io_error
@@ -62,7 +64,7 @@ def matches_query(info: RunInfo, query: ListRuns) -> bool:
 
 
 class RunHistory:
-    """Finished runs, tombstones and idempotency keys, each stamped with a change index.
+    """Finished runs, tombstones, idempotency keys and pins, each stamped with a change index.
 
     The change index counts the changes that the log has made to the history. A log index would be
     too coarse, since one entry can both finish and delete a run.
@@ -314,8 +316,18 @@ class RunHistory:
     def delete_run(self, change_index: int, run_id: RunId) -> None:
         """Replace a finished run by a tombstone."""
         indices = self._get_run_indices(run_id)
-        if indices is not None and indices[1] in (None, database.NEVER_INDEX):
+        if indices is not None and indices[1] in (None, NEVER_INDEX):
             self._get_change_set(change_index).tombstones[run_id] = (indices[0], change_index)
+
+    def add_pin(self, change_index: int, pin_id: PinId) -> None:
+        key = resolve_blob_id(pin_id), pin_id, change_index
+        self._get_change_set(change_index).pins[key] = NEVER_INDEX
+
+    def remove_pins(self, change_index: int, pins: dict[PinId, int]) -> None:
+        """`pins` has items from `find_pins`."""
+        rows = self._get_change_set(change_index).pins
+        for pin_id, added_index in pins.items():
+            rows[resolve_blob_id(pin_id), pin_id, added_index] = change_index
 
     def roll_back(self, change_index: int) -> None:
         """Undo the file's changes after `change_index`. The log repeats those that it still has."""
@@ -457,6 +469,7 @@ class RunHistory:
             written_ids = database.find_referenced_blobs(
                 self._loop_connection, blob_ids, change_index, deleted_ids
             )
+        written_ids.update(map(resolve_blob_id, self.find_pins(change_index, blob_ids)))
         return written_ids.union(*(row.blob_ids for row in rows)).intersection(blob_ids)
 
     def list_referenced_blobs(self, after_id: BlobId, limit: int) -> set[BlobId]:
@@ -464,7 +477,27 @@ class RunHistory:
         rows, deleted_ids = self._get_unwritten_runs()
         with self._abort_on_corruption():
             blob_ids = database.read_blob_ids(self._loop_connection, after_id, limit, deleted_ids)
+            blob_ids += pin_table.read_blob_ids(self._loop_connection, after_id, limit)
+        blob_ids += (blob_id for changes in self._changes for blob_id, _, _ in changes.pins)
         return set(blob_ids).union(*(row.blob_ids for row in rows))
+
+    def find_pins(self, change_index: int, blob_ids: Sequence[BlobId]) -> dict[PinId, int]:
+        """Return the pins of `blob_ids` at `change_index`, each with the index that added it."""
+        with self._abort_on_corruption():
+            rows = pin_table.read_rows(self._loop_connection, blob_ids)
+        requested_ids = set(blob_ids)
+        for changes in self._changes:
+            rows |= {key: index for key, index in changes.pins.items() if key[0] in requested_ids}
+        return {
+            pin_id: added_index
+            for (_, pin_id, added_index), removed_index in rows.items()
+            if added_index <= change_index < removed_index
+        }
+
+    def list_pins(self, after: tuple[BlobId, PinId], limit: int) -> list[PinId]:
+        """Return the next pins of the file, in the order of their blob IDs and their own."""
+        with self._abort_on_corruption():
+            return [item for _, item in pin_table.read_page(self._loop_connection, after, limit)]
 
     def _get_unwritten_runs(self) -> tuple[list[RunRow], set[RunId]]:
         """Return the added rows and the deleted run IDs that the file may lack."""

@@ -1,10 +1,15 @@
 """The schema of the history file, and its migrations."""
 
 import sqlite3
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
 from caravel.store.sqlite_checks import verify_schema
+
+# The change index of an event that has not occurred, or that `roll_back_changes` has undone.
+NEVER_INDEX = 1 << 62
 
 _VERSION_2_SCRIPT = """
 PRAGMA auto_vacuum = FULL;
@@ -94,6 +99,19 @@ PRAGMA application_id = 5;
 COMMIT;
 """
 
+_VERSION_6_SCRIPT = f"""
+BEGIN;
+CREATE TABLE blob_pins (
+    blob_id BLOB, pin_id BLOB, added_index INTEGER, removed_index INTEGER NOT NULL,
+    PRIMARY KEY (blob_id, pin_id, added_index)
+) WITHOUT ROWID;
+CREATE INDEX blob_pins_mirror ON blob_pins (blob_id, pin_id, added_index, removed_index);
+CREATE INDEX blob_pins_removed ON blob_pins (removed_index) WHERE removed_index < {NEVER_INDEX};
+PRAGMA user_version = 6;
+PRAGMA application_id = 6;
+COMMIT;
+"""
+
 # Each script is one transaction that produces its version from the one before. Any change to the
 # text of a CREATE statement needs a new version: see `verify_schema`.
 MIGRATION_SCRIPTS = {
@@ -101,16 +119,43 @@ MIGRATION_SCRIPTS = {
     3: _VERSION_3_SCRIPT,
     4: _VERSION_4_SCRIPT,
     5: _VERSION_5_SCRIPT,
+    6: _VERSION_6_SCRIPT,
 }
 
 # A mirror is a covering index: a second copy of a table's lookup columns, on other pages. Unlike a
 # checksum per row, a comparison with it also detects a row that a damaged page no longer yields.
-_KEYED_TABLES = ("runs", "blob_references", "released_references", "tombstones", "idempotency_keys")
+_KEYED_TABLES = (
+    "runs",
+    "blob_references",
+    "released_references",
+    "tombstones",
+    "idempotency_keys",
+    "blob_pins",
+)
 PRIMARY_INDEX_CLAUSES = {
     "progress": "NOT INDEXED",
     **{table: f"INDEXED BY sqlite_autoindex_{table}_1" for table in _KEYED_TABLES},
 }
 MIRROR_INDEX_CLAUSES = {table: f"INDEXED BY {table}_mirror" for table in PRIMARY_INDEX_CLAUSES}
+
+
+def select_mirrored(
+    connection: sqlite3.Connection, statement: str, parameters: Sequence[Any]
+) -> list[tuple[Any, ...]]:
+    """Return the rows of `statement` if the tables and their mirrors give the same ones.
+
+    `{TABLE}` in `statement` marks the position of that table's index clause.
+    """
+    # One statement reads both copies from one snapshot, while another thread writes.
+    rows = connection.execute(
+        f"SELECT 0, * FROM ({statement.format_map(PRIMARY_INDEX_CLAUSES)}) UNION ALL "
+        f"SELECT 1, * FROM ({statement.format_map(MIRROR_INDEX_CLAUSES)})",
+        parameters,
+    ).fetchall()
+    primary_rows, mirror_rows = ([row[1:] for row in rows if row[0] == copy] for copy in (0, 1))
+    if primary_rows != mirror_rows:
+        raise CorruptStateError("a table of the history differs from its mirror index")
+    return primary_rows
 
 
 def migrate_schema(connection: sqlite3.Connection, path: Path) -> None:

@@ -25,6 +25,7 @@ from caravel.store.commands import (
     OperationPart,
     Outcome,
     ReleaseConsumedOutputs,
+    RemovePins,
     encode_batch,
 )
 from caravel.store.leader.busy_polling import BusyPoller
@@ -67,7 +68,7 @@ POLL_DURATION_S = 0.0015
 PROMPT_READ_DURATION_S = 0.01
 
 _HOLD_REASON = "commits wait for space on the store's disks; free it with `caravel delete`"
-_UNHELD_TYPES = ClientCommand, OperationPart, CollectBlobs, ReleaseConsumedOutputs
+_UNHELD_TYPES = ClientCommand, OperationPart, CollectBlobs, ReleaseConsumedOutputs, RemovePins
 
 
 class CommandBatcher:

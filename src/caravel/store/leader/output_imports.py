@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from caravel.protocol import limits, run_data_limits
+from caravel.protocol.blob_pins import get_pin_owner_index, is_pin_id
 from caravel.protocol.errors import (
     ClusterUnavailableError,
     GraphError,
@@ -90,7 +91,7 @@ def _check_inline_sizes(
 
 
 class OutputCopier:
-    """A copy lets a run depend on its own shard alone, so no transaction crosses shards."""
+    """With a copy, no transaction crosses shards, and only one shard references each pin."""
 
     def __init__(
         self, shard_index: int, state: ShardState, create_blob_client: Callable[[], BlobClient]
@@ -102,13 +103,17 @@ class OutputCopier:
 
     async def copy_outputs(self, imports: RunImports) -> dict[BlobId, list[BlobReceipt]]:
         """Store the blobs of `imports` that no run of this shard references."""
+        source_ids = self._replace_foreign_pins(imports)
         outputs = list_stored_imports(imports.list_outputs())
         for blob_id in self._state.find_referenced_blobs(list(outputs)):
             del outputs[blob_id]
-        for output in outputs.values():
-            if get_shard_index(output.run_id) == self._shard_index:
+        for blob_id, output in outputs.items():
+            if is_pin_id(blob_id) or get_shard_index(output.run_id) == self._shard_index:
                 raise self._state.build_missing_run_error(output.run_id)
-        copies = [asyncio.create_task(self._copy_batch(item)) for item in _split_outputs(outputs)]
+        copies = [
+            asyncio.create_task(self._copy_batch(item, source_ids))
+            for item in _split_outputs(outputs)
+        ]
         try:
             results = await asyncio.gather(*copies)
         except ClusterUnavailableError as error:
@@ -118,7 +123,21 @@ class OutputCopier:
                 copy.cancel()
         return {blob_id: receipts for result in results for blob_id, receipts in result.items()}
 
-    async def _copy_batch(self, batch: _Batch) -> dict[BlobId, list[BlobReceipt]]:
+    def _replace_foreign_pins(self, imports: RunImports) -> dict[BlobId, BlobId]:
+        """Point the references at this shard instead, and return the pin ID of each new blob ID."""
+        source_ids = {}
+        for output in imports.list_outputs():
+            reference = output.reference
+            if reference.is_stored and reference.blob_shard_index is not None:
+                pin_id = reference.get_blob_id(output.run_id)
+                if get_pin_owner_index(pin_id) != self._shard_index:
+                    reference.blob_shard_index = None
+                    source_ids[reference.get_blob_id(output.run_id)] = pin_id
+        return source_ids
+
+    async def _copy_batch(
+        self, batch: _Batch, source_ids: dict[BlobId, BlobId]
+    ) -> dict[BlobId, list[BlobReceipt]]:
         size = sum(output.reference.size for output in batch.values())
         timeout_s = run_data_limits.OUTPUT_COPY_TIMEOUT_S
         timeout_s += size / run_data_limits.MIN_OUTPUT_COPY_SIZE_PER_S
@@ -126,7 +145,10 @@ class OutputCopier:
             blob_client = stack.enter_context(contextlib.closing(self._create_blob_client()))
             read_blob = blob_client.read_blob
             contents = await asyncio.gather(
-                *(read_blob(output.run_id, blob_id, timeout_s) for blob_id, output in batch.items())
+                *(
+                    read_blob(output.run_id, source_ids.get(blob_id, blob_id), timeout_s)
+                    for blob_id, output in batch.items()
+                )
             )
             blobs = dict(zip(batch, contents, strict=True))
             receipts = await blob_client.upload_blobs(self._shard_index, blobs, timeout_s)

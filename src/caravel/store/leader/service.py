@@ -2,19 +2,21 @@
 
 import asyncio
 import contextlib
+import random
 import shutil
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 from caravel.protocol.blob_messages import DiskSpace
-from caravel.protocol.leader_messages import AddressReport, LeaderMessage
+from caravel.protocol.leader_messages import AddressReport, BacklogReport, LeaderMessage
 from caravel.protocol.limits import KIB
 from caravel.protocol.shard_map import ShardMap
 from caravel.raft.node import RaftNode
 from caravel.store.leader.address_exchange import AddressExchange
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
+from caravel.store.leader.blob_pins import PinExchange
 from caravel.store.leader.client_gateway import ClientGateway
 from caravel.store.leader.disk_monitor import DiskMonitor
 from caravel.store.leader.disk_watchdog import DiskWatchdog
@@ -55,6 +57,9 @@ class LeaderService:
             shard_index, build_shard_map, self.peers.broadcast_message, self.batcher.add_operation
         )
         self.peers.on_acknowledgement = self._addresses.handle_acknowledgement
+        self._pins = PinExchange(
+            shard_index, state, self.peers.send_message, self.batcher.add_command, random.Random()
+        )
         self._shard_index = shard_index
         self._next_report_time = 0.0
         self._has_reported_runs = False
@@ -108,6 +113,8 @@ class LeaderService:
             self.admission.release_run(result.info.id)
             self.clients.queries.complete_watches(result)
         self.clients.queries.complete_output_watches()
+        if effects.released_blob_ids:
+            self._pins.check_pins(effects.released_blob_ids)
 
     def close(self) -> None:
         self._timer.cancel()
@@ -141,8 +148,10 @@ class LeaderService:
     def _handle_peer_message(self, message: LeaderMessage) -> None:
         if isinstance(message, AddressReport):
             self._addresses.handle_report(message)
-        else:
+        elif isinstance(message, BacklogReport):
             self.workers.hints.backlogs.apply_report(message)
+        else:
+            self._pins.handle_message(message)
 
     def _exchange_backlogs(self) -> None:
         if (now := time.monotonic()) < self._next_report_time:
@@ -165,6 +174,7 @@ class LeaderService:
             self.batcher.add_command(command)
         self._exchange_backlogs()
         self._addresses.send_due_report()
+        self._pins.handle_tick()
         self._check_disk_space()
         if self._disk_watchdog.detect_hang():
             self._transfer_leadership()

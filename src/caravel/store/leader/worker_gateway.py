@@ -23,6 +23,7 @@ from caravel.protocol.worker_messages import (
     Membership,
     Register,
     RequestOffer,
+    RequestPin,
     RunningTasks,
     StoreToWorker,
     TaskCommand,
@@ -31,6 +32,7 @@ from caravel.protocol.worker_messages import (
 )
 from caravel.store.commands import AddWorkerCapacity, ReleaseWorker
 from caravel.store.leader.batcher import PIPELINED_COMMAND_COUNT, CommandBatcher
+from caravel.store.leader.blob_pins import grant_pin
 from caravel.store.leader.deferred_writes import DeferredWrites, announce_lost_workers
 from caravel.store.leader.delegations import DelegationRelay
 from caravel.store.leader.directed_offers import DirectedOffers
@@ -339,6 +341,8 @@ class WorkerGateway:
                 hints = self.hints.get_run_hints(message.run_id)
                 if hints and not session.has_slow_link():
                     self.send_messages(hints.joins.add_collector(message.task_index, worker_id))
+            case RequestPin():
+                grant_pin(self._batcher, session.connection, message)
             case RunningTasks():
                 self.running_tasks.handle_reply(message)
             case Register():

@@ -113,12 +113,13 @@ def commit_restore(
     is_replaceable = assignment.is_replaceable and not result.returned_graph
     if result.digest == output.digest or is_replaceable:
         is_uploaded = result.receipts is not None and not result.returned_graph
+        is_replaced = result.digest != output.digest
         if is_uploaded and run.context.rules.version >= 4:
-            if not run.add_output_blob(task_index, result):
+            output = replace(output, digest=result.digest)
+            if not run.add_output_blob(output, result):
                 return None
-            output = replace(output, is_stored=True, source_run_id=None)
         faults.restore_count += 1
-        if result.digest != output.digest:
+        if is_replaced:
             output = replace(
                 output, digest=result.digest, size=result.size, has_globals=result.has_globals
             )

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from caravel.protocol import limits
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
-from caravel.protocol.identifiers import BlobId, WorkerId, build_output_blob_id, get_cpu_type
+from caravel.protocol.identifiers import BlobId, WorkerId, get_cpu_type
 from caravel.protocol.plan import TaskTemplate, list_seed_streams
 from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.task_graph import TaskGraph
@@ -108,6 +108,12 @@ class ActiveRun:
             self.inline_sizes.max_sizes[is_durable],
             random_seed=graph.get_random_seed(task_index),
         )
+        if task_index in graph.durable_indices:
+            spec.durable_task_count = len(graph.durable_indices)
+        elif template.is_checkpoint:
+            spec.durable_task_count = record.template_task_counts[
+                graph.get_template_index(task_index)
+            ]
         if faults or record.declines:
             spec.excluded_worker_ids = self.list_excluded_workers(task_index)
         if output is not None:  # Until it starts, a restore can be cancelled.
@@ -195,8 +201,6 @@ class ActiveRun:
             or graph.get_template(task_index).is_checkpoint
             or (output.receipts is not None and context.rules.version >= 4)
         )
-        if is_stored and not self.add_output_blob(task_index, output):
-            return CommandResult(command.request_id, [], [], are_receipts_stale=True)
         reference = OutputReference(
             task_index,
             output.digest,
@@ -209,6 +213,8 @@ class ActiveRun:
             has_globals=output.has_globals,
             is_unverified=output.is_unverified,
         )
+        if is_stored and not self.add_output_blob(reference, output):
+            return CommandResult(command.request_id, [], [], are_receipts_stale=True)
         self.record_commit(command, reference)
         ready_indices = self.decrement_successors(task_index, worker_id)
         if is_run_output := task_index in graph.output_indices:
@@ -220,14 +226,17 @@ class ActiveRun:
             self._add_tasks(result, ready_indices, command.spec_count)
         return result
 
-    def add_output_blob(self, task_index: int, output: TaskOutput) -> bool:
-        """Reference the blob of an uploaded `output`, or return False if its receipts are stale."""
-        blob_id = build_output_blob_id(self.run_id, output.digest)
-        if not self.context.are_receipts_current(output.receipts or [], [blob_id]):
+    def add_output_blob(self, reference: OutputReference, output: TaskOutput) -> bool:
+        """Point `reference` to the uploaded `output`, or return False if its receipts are stale."""
+        is_pinned = output.blob_shard_index is not None  # No pin ends before its run is final.
+        reference.is_stored, reference.blob_shard_index = True, output.blob_shard_index
+        reference.source_run_id = self.run_id if is_pinned else None
+        blob_id = reference.get_blob_id(self.run_id)
+        if not (is_pinned or self.context.are_receipts_current(output.receipts or [], [blob_id])):
             return False
         self.context.new_blob_ids.append(blob_id)
         is_optional = output.is_unverified and not output.needs_checkpoint
-        self.mark_if_temporary(task_index, output.size, is_optional)
+        self.mark_if_temporary(reference.task_index, output.size, is_optional)
         return True
 
     def mark_if_temporary(self, task_index: int, size: int, is_optional: bool = False) -> None:

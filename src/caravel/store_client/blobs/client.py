@@ -13,12 +13,13 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mappin
 from typing import TypeVar
 
 from caravel.protocol.blob_messages import BlobsSaved, SignedUpload, SignUpload
+from caravel.protocol.blob_pins import find_blob_shard
 from caravel.protocol.errors import (
     BlobTransferError,
     ClusterUnavailableError,
     SharedBlobStorageError,
 )
-from caravel.protocol.identifiers import BlobId, RunId, get_shard_index, is_output_blob
+from caravel.protocol.identifiers import BlobId, RunId, is_content_blob, is_output_blob
 from caravel.protocol.limits import MAX_DIRECT_BUCKET_UPLOAD_SIZE
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store_client.blobs.concurrency import run_pipelined
@@ -92,10 +93,12 @@ class BlobClient:
         blobs: Mapping[BlobId, bytes | memoryview],
         timeout_s: float | None,
         waits_for_queue: bool = False,
+        replica_indices: list[int] | None = None,
     ) -> list[BlobReceipt]:
         """Make `blobs` durable. The caller may reuse its buffers once this returns or raises.
 
         With `waits_for_queue`, small blobs do not time out while the bucket accepts earlier ones.
+        `replica_indices` is the order in which large blobs prefer the replicas' disks.
         """
         if not blobs:
             return []
@@ -103,7 +106,7 @@ class BlobClient:
         size = sum(map(len, blobs.values()))
         if size > MAX_BATCHED_BLOB_SIZE:
             async with _limit_duration(operation, timeout_s, {}) as failures:
-                return await self._upload_blobs(shard_index, blobs, failures)
+                return await self._upload_blobs(shard_index, blobs, failures, replica_indices)
         group = self._open_groups.get(shard_index)
         if group is None or group.size + size > MAX_UNCONDITIONAL_BATCH_SIZE:
             group = self._open_group(shard_index)
@@ -160,11 +163,13 @@ class BlobClient:
             async with semaphore or contextlib.nullcontext():
                 return await download.read_blob(allocate)
 
-        shard_index = get_shard_index(run_id)
+        shard_index = find_blob_shard(run_id, blob_id)
         operation = f"reading blob_id={blob_id.hex()} of run_id={run_id}"
         async with _limit_duration(operation, timeout_s, {}) as failures:
             # The tiles of one map come from all replicas.
-            indices = self._order_replicas(shard_index, blob_id[1] * is_output_blob(blob_id))
+            indices = self._order_replicas(
+                shard_index, 0 if is_content_blob(blob_id) else blob_id[1]
+            )
             return await self._retry_transfer(shard_index, indices, download_blob, failures)
 
     async def read_first_chunk(
@@ -176,7 +181,7 @@ class BlobClient:
             download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s, read_token)
             return bytes((await download.read_chunk(0)).data)
 
-        shard_index = get_shard_index(run_id)
+        shard_index = find_blob_shard(run_id, blob_id)
         operation = f"reading blob_id={blob_id.hex()} of run_id={run_id}"
         async with _limit_duration(operation, timeout_s, {}) as failures:
             indices = self._order_replicas(shard_index)
@@ -189,7 +194,8 @@ class BlobClient:
             await asyncio.sleep(_FULL_DISK_POLL_INTERVAL_S)
 
     def list_links(self, shard_index: int) -> list[BlobLink]:
-        replica_count = len(self._shards[shard_index])
+        """Return no links for a shard that is not yet in the shard map."""
+        replica_count = len(self._shards[shard_index]) if shard_index < len(self._shards) else 0
         return [self._get_link(shard_index, index) for index in range(replica_count)]
 
     def close(self) -> None:
@@ -205,12 +211,18 @@ class BlobClient:
         return self._open_groups[shard_index]
 
     async def _upload_blobs(
-        self, shard_index: int, blobs: Mapping[BlobId, bytes | memoryview], failures: _Failures
+        self,
+        shard_index: int,
+        blobs: Mapping[BlobId, bytes | memoryview],
+        failures: _Failures,
+        replica_indices: list[int] | None = None,
     ) -> list[BlobReceipt]:
         with split_into_parts(blobs) as parts:
             if not self._uses_object_storage:
                 with contextlib.suppress(SharedBlobStorageError):
-                    return await self._upload_to_majority(shard_index, parts, failures)
+                    return await self._upload_to_majority(
+                        shard_index, parts, failures, replica_indices
+                    )
                 self._uses_object_storage = True
             return [await self._upload_to_bucket(shard_index, parts, failures)]
 
@@ -269,7 +281,11 @@ class BlobClient:
         return True
 
     async def _upload_to_majority(
-        self, shard_index: int, parts: list[UploadPart], failures: _Failures
+        self,
+        shard_index: int,
+        parts: list[UploadPart],
+        failures: _Failures,
+        replica_indices: list[int] | None,
     ) -> list[BlobReceipt]:
         def retry_upload(
             index: int, upload: Callable[[BlobLink], Awaitable[BlobReceipt]]
@@ -283,7 +299,7 @@ class BlobClient:
         size = sum(part.blob_size for part in parts if isinstance(part, BufferSource))
         is_relayed = size > 0 and self._streaming_size + size > MAX_UNRELAYED_SIZE
         rotation = _random.getrandbits(16) if is_relayed else 0
-        indices = self._order_replicas(shard_index, rotation)
+        indices = replica_indices or self._order_replicas(shard_index, rotation)
         links = {index: self._get_link(shard_index, index) for index in indices}
         self._streaming_size += size
         upload = MajorityUpload(links, parts, retry_upload)

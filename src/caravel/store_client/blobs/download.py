@@ -13,6 +13,7 @@ from caravel.protocol.blob_messages import (
     ReadChunk,
     ReportCorruption,
 )
+from caravel.protocol.blob_pins import resolve_blob_id
 from caravel.protocol.errors import BlobMissingError, BlobTransferError
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.limits import (
@@ -48,7 +49,7 @@ class ReplicaDownload:
         self._link = link
         self._initial_failure_count = link.failure_count
         self._run_id = run_id
-        self._blob_id = blob_id
+        self._blob_id = resolve_blob_id(blob_id)
         self._silence_timeout_s = silence_timeout_s
 
     async def read_blob(self, allocate: Callable[[int], memoryview] | None) -> memoryview:

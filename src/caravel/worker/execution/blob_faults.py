@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Callable
 
 from caravel.protocol.blob_messages import Ping
+from caravel.protocol.blob_pins import find_blob_shard
 from caravel.protocol.errors import BlobMissingError, CaravelError
 from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
 from caravel.protocol.limits import MAX_EXCLUDED_WORKER_COUNT
@@ -56,9 +57,9 @@ class BlobFaultDetector:
 
         if not self._is_uninterrupted(run_id, period):
             return
-        links = self._blob_client.list_links(get_shard_index(run_id))
+        links = self._blob_client.list_links(find_blob_shard(run_id, blob_id))
         answers = await asyncio.gather(*map(is_missing, links))
-        if all(answers) and self._is_uninterrupted(run_id, period):
+        if answers and all(answers) and self._is_uninterrupted(run_id, period):
             message = (
                 f"no replica has blob_id={blob_id.hex()}, which the task needs; restore it from a "
                 "backup and retry the run, or submit the run again"
