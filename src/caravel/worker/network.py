@@ -19,7 +19,9 @@ from caravel.protocol.worker_messages import (
     CommitTask,
     Delegate,
     Heartbeat,
+    PinResult,
     Register,
+    RequestPin,
     StoreToWorker,
     TaskCommand,
     WorkerToStore,
@@ -28,8 +30,9 @@ from caravel.serialization.context.distributions import read_installed_versions
 from caravel.store_client.leader_link import LeaderLink
 from caravel.transport.handshake import get_shard_channel
 from caravel.transport.metrics import LatencyHistogram
+from caravel.worker.execution.pin_requests import PinRequests
 
-_ANSWERED_TYPES = TaskCommand, Heartbeat, Register
+_ANSWERED_TYPES = TaskCommand, Heartbeat, Register, RequestPin
 
 
 class WorkerNetwork:
@@ -47,6 +50,7 @@ class WorkerNetwork:
         self._loop = asyncio.get_running_loop()
         self.get_time = time.monotonic
         self._links: list[LeaderLink] = []
+        self.pins = PinRequests(self.send_to_store, lambda index: self._links[index].is_connected)
         package_versions = format_package_versions(read_installed_versions())
         self._registration = Register(
             worker_id,
@@ -92,7 +96,10 @@ class WorkerNetwork:
             sent_at := self._commit_send_times.pop(message.request_id, None)
         ):
             self.commit_latencies[shard_index].add_sample(time.monotonic() - sent_at)
-        self.on_store_message(shard_index, message)
+        if type(message) is PinResult:
+            self.pins.handle_result(message)
+        else:
+            self.on_store_message(shard_index, message)
 
     def poll_links(self) -> None:
         for link in self._links:

@@ -27,7 +27,8 @@ from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.execution_builder import (
     PinnedExecution,
 )
-from caravel.worker.execution.output_upload import attempt_upload, prepare_upload
+from caravel.worker.execution.output_spreading import OutputSpreader
+from caravel.worker.execution.output_upload import OutputUploader
 from caravel.worker.execution.returned_graphs import decode_returned_graph, has_new_blobs
 from caravel.worker.execution.storage_failures import build_storage_failure
 from caravel.worker.scheduling.runner import RunnerListener
@@ -43,16 +44,15 @@ class OutputPublisher:
         blob_client: BlobClient,
         faults: BlobFaultDetector,
         coroutines: CoroutineGroups,
+        spreader: OutputSpreader | None,
     ) -> None:
         self._worker_id = worker_id
         self._store = store
-        self._blob_client = blob_client
+        self._uploader = OutputUploader(store, blob_client, spreader)
+        self.prepare_upload = self._uploader.prepare_upload
         self._faults = faults
         self._coroutines = coroutines
         self._upload_sizes = Counter[int]()  # Of the unfinished uploads, by shard index.
-
-    def prepare_upload(self, spec: TaskSpec) -> None:
-        prepare_upload(self._blob_client, spec)
 
     def publish_output(
         self, execution: PinnedExecution, reply: TaskSucceeded, output: TaskOutput
@@ -148,7 +148,7 @@ class OutputPublisher:
         return self.events.request_upload(spec, size, handle_answer)
 
     async def _upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
-        attempt = functools.partial(attempt_upload, self._store, self._blob_client, spec, output)
+        attempt = functools.partial(self._uploader.attempt_upload, spec, output)
         attempt_indices = itertools.count()
 
         async def check_fault(period: int | None) -> None:

@@ -45,6 +45,7 @@ from caravel.worker.execution.executor_pool import ExecutorPool
 from caravel.worker.execution.input_staging import InputStager
 from caravel.worker.execution.installed_packages import InstalledPackages
 from caravel.worker.execution.output_publication import OutputPublisher
+from caravel.worker.execution.output_spreading import OutputSpreader
 from caravel.worker.execution.secret_links import SecretLinks
 from caravel.worker.execution.storage_failures import build_storage_failure
 from caravel.worker.scheduling.runner import RunnerListener
@@ -66,6 +67,7 @@ class TaskRunner:
         credentials: Credentials,
         listener: Listener,
         blob_client: BlobClient,
+        spreader: OutputSpreader | None = None,
     ) -> None:
         self.data_plane = DataPlane(
             listener, credentials, worker_id, settings.memory_limit, settings.directory, blob_client
@@ -95,7 +97,7 @@ class TaskRunner:
         self.copy_outputs = self._stager.copy_outputs
         self.retain_outputs = self._stager.retain_outputs
         self._publisher = OutputPublisher(
-            worker_id, self._store, blob_client, faults, self._coroutines
+            worker_id, self._store, blob_client, faults, self._coroutines, spreader
         )
         self.upload_output = self._publisher.upload_output
         self._slot_held_s = self._function_s = 0.0  # Of the successful tasks outside batches.
