@@ -226,3 +226,13 @@ def test_no_other_server_takes_the_port_of_a_replica_that_is_not_listening():
             socket.create_server(split_address(replica.address)).close()
         cluster.restart_node(replica.name)
         assert submit_sum(client).result(60) == sum(range(20))
+
+
+def test_launcher_exits_quietly_if_its_parent_sends_no_settings():
+    parent_socket, child_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    parent_socket.close()
+    with child_socket:
+        descriptor = child_socket.fileno()
+        command = [sys.executable, "-m", "caravel.cluster.launcher_process", str(descriptor)]
+        result = subprocess.run(command, pass_fds=[descriptor], capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (0, "")

@@ -2,6 +2,9 @@ import contextlib
 import os
 import subprocess
 import sys
+import tempfile
+
+import pytest
 
 import caravel
 from caravel.cluster.shard_requests import call_shard
@@ -31,30 +34,94 @@ def install_package(directory, version):
     (directory / "crop_index.py").write_text(f"VERSION = {version!r}")
 
 
-def test_all_tasks_of_a_run_see_one_version(tmp_path):
-    def build_environment(version):
-        install_package(directory := tmp_path / version / "site-packages", version)
-        variables = {"PYTHONPATH": str(directory), "CARAVEL_CLUSTER": str(cluster.cluster_file)}
-        return os.environ | variables
+class MixedCluster:
+    """Its first worker lacks the package."""
 
-    def run_client(version):
-        command = [sys.executable, "-c", SCRIPT]
-        return subprocess.check_output(command, env=build_environment(version), text=True).strip()
+    def __init__(self, cluster, directory, stack):
+        self.cluster, self._directory, self._stack = cluster, directory, stack
+        self._workers = []
 
+    def _build_environment(self, version):
+        install_package(directory := self._directory / version / "site-packages", version)
+        cluster_file = str(self.cluster.cluster_file)
+        return os.environ | {"PYTHONPATH": str(directory), "CARAVEL_CLUSTER": cluster_file}
+
+    def run_client(self, version, script=SCRIPT, *arguments):
+        command, environment = [sys.executable, "-c", script], self._build_environment(version)
+        return subprocess.check_output([*command, *arguments], env=environment, text=True).strip()
+
+    def start_workers(self, *versions):
+        for version in versions:
+            environment = self._build_environment(version)
+            command = [sys.executable, "-m", "caravel", "worker", "--slots=1"]
+            directory = tempfile.mkdtemp(dir=self._directory)
+            self._workers.append(
+                worker := subprocess.Popen(command, env=environment, cwd=directory)
+            )
+            self._stack.enter_context(worker)
+            self._stack.callback(worker.terminate)
+        self._wait_for_workers()
+
+    def stop_oldest_worker(self):
+        self._workers.pop(0).terminate()
+        self._wait_for_workers()
+
+    def _wait_for_workers(self):
+        config, count = load_cluster_config(self.cluster.cluster_file), 1 + len(self._workers)
+        wait_until(lambda: len(call_shard(config, 0, ListWorkers(), list[WorkerInfo])) == count)
+
+
+@pytest.fixture
+def mixed_cluster(tmp_path):
     with (
         caravel.LocalCluster(workers=1, slots=1, shards=1) as cluster,
         contextlib.ExitStack() as stack,
     ):
-        for version in ("2.2.1", "2.2.3", "3.1.0"):
-            command = [sys.executable, "-m", "caravel", "worker", "--slots=1"]
-            worker = subprocess.Popen(
-                command, env=build_environment(version), cwd=tmp_path / version
-            )
-            stack.enter_context(worker)
-            stack.callback(worker.terminate)
-        config = load_cluster_config(cluster.cluster_file)
-        wait_until(lambda: len(call_shard(config, 0, ListWorkers(), list[WorkerInfo])) == 4)
-        assert run_client("3.1.5") == "3.1.0"
-        assert run_client("2.2.3") == "2.2.3"
-        assert run_client("2.2.9") in ("2.2.1", "2.2.3")
-        assert "caldera-indices 3.1.0 (client: 3.2.0)" in run_client("3.2.0")
+        yield MixedCluster(cluster, tmp_path, stack)
+
+
+def test_all_tasks_of_a_run_see_one_version(mixed_cluster):
+    mixed_cluster.start_workers("2.2.1", "2.2.3", "3.1.0")
+    assert mixed_cluster.run_client("3.1.5") == "3.1.0"
+    assert mixed_cluster.run_client("2.2.3") == "2.2.3"
+    assert mixed_cluster.run_client("2.2.9") in ("2.2.1", "2.2.3")
+    assert "caldera-indices 3.1.0 (client: 3.2.0)" in mixed_cluster.run_client("3.2.0")
+
+
+FAILING_SCRIPT = """
+import os, sys, caravel
+@caravel.task(retries=0)
+def get_version(marker_path="/", _previous=None):
+    import crop_index
+    os.stat(marker_path)
+    return crop_index.VERSION
+client = caravel.connect()
+(earlier_run := client.submit(caravel.task(str).bind("earlier"))).wait()
+first = get_version.options(checkpoint=sys.argv[2] == "True").bind()
+returned = caravel.task(lambda: get_version.bind()).bind()
+last = get_version.bind(sys.argv[1], [first, returned])
+(run := client.submit([earlier_run.get_output(), first, returned, last])).wait()
+print(run.id)
+"""
+
+
+def test_retry_has_the_outputs_of_one_version(mixed_cluster, tmp_path):
+    mixed_cluster.start_workers("2.2.1")
+    run_id, checkpointed_run_id = (
+        mixed_cluster.run_client("2.2.1", FAILING_SCRIPT, tmp_path / "ready", str(has_checkpoint))
+        for has_checkpoint in (False, True)
+    )
+    (tmp_path / "ready").touch()
+    mixed_cluster.start_workers("2.2.3", "2.2.3")
+    with mixed_cluster.cluster.connect() as client:
+        run = client.get_run(run_id).retry()
+        assert run.result(120) == ["earlier", "2.2.1", "2.2.1", "2.2.1"]
+        assert run.get_info().reused_count > 1
+
+        mixed_cluster.stop_oldest_worker()
+        run = client.get_run(run_id).retry()
+        assert run.result(120) == ["earlier", "2.2.3", "2.2.3", "2.2.3"]
+        names = {reason.name for item in run.explain_reuse() for reason in item.reasons}
+        assert names == {"caldera-indices 2.2.3 (was 2.2.1)"}
+        with pytest.raises(caravel.IncompatibleVersionError, match="checkpoint 'get_version'"):
+            client.get_run(checkpointed_run_id).retry()

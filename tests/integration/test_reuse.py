@@ -474,3 +474,17 @@ def test_second_submission_after_one_seed_reuses_the_draws(client):
     np.random.seed(6)
     (summary,) = client.submit(node, reuse=run).explain_reuse()
     assert [reason.name for reason in summary.reasons] == ["the random seed"]
+
+
+def bind_scene_readers(threshold, has_checkpoint):
+    scene = caravel.task(os.urandom, checkpoint=has_checkpoint).bind(10_000)
+    return [caravel.task(operator.getitem).bind(scene, slice(end)) for end in (8, threshold)]
+
+
+@pytest.mark.parametrize("is_returned", [False, True])
+def test_added_checkpoint_is_computed_again_with_its_readers(client, is_returned):
+    build_graph = caravel.task(bind_scene_readers).bind if is_returned else bind_scene_readers
+    first_run = client.submit(build_graph(9, False))
+    old_prefix, _ = first_run.result(120)
+    prefix, longer_prefix = client.submit(build_graph(10, True), reuse=first_run).result(120)
+    assert longer_prefix.startswith(prefix) and prefix != old_prefix

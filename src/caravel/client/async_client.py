@@ -187,7 +187,11 @@ class AsyncClient:
             await check_imported_outputs(self.router, info, outputs, deadline)
         reasons: list[RerunReason] = []
         if isinstance(options.reuse, str):
-            from caravel.client.reuse import plan_reuse, refuse_partial_update
+            from caravel.client.reuse import (
+                plan_reuse,
+                refuse_partial_update,
+                require_reused_checkpoints,
+            )
             from caravel.client.stored_tasks import StoredTasks
 
             info = await self._read_run_info(options.reuse, deadline)
@@ -196,7 +200,10 @@ class AsyncClient:
             source = StoredTasks(self.router, options.reuse, deadline)
             # Readers come first: an active run may replace an output until one has read it.
             await source.read_tasks(range(info.task_count)[::-1])
+            updates_in_place = getattr(graph, "updates_in_place", False)
             graph, imports, reasons = await plan_reuse(graph, source)
+            if updates_in_place:
+                require_reused_checkpoints(info, source, imports)
             reused_outputs = replace(imports, referenced_outputs={}).list_outputs()
             await check_imported_outputs(self.router, info, reused_outputs, deadline)
         graph.plan.random_seeds = seeds

@@ -155,6 +155,8 @@ def _select_imports(
         assert graph.recompile is not None
         graph = graph.recompile(copied_indices, bool(imports.reuse_table))
         _mark_checkpoints(graph.plan, copied_indices)  # A later run then finds them durable.
+    has_draws = any(output.drawn_mask for output in imports.list_outputs())
+    graph.plan.seed_block_index = source.seed_block_index if has_draws else 0
     return graph, imports, reasons
 
 
@@ -208,8 +210,27 @@ def refuse_partial_update(info: RunInfo) -> None:
     """The checkpoints of such an update are returned graphs, which only `retry` keeps."""
     has_update = any(function.name == UPDATE_TASK_NAME for function in info.functions)
     if has_update and info.status is not RunStatus.COMPLETED:
-        raise InvalidArgumentError(
-            f"reuse={info.id} has updated some Dask partitions in place, and has not completed; "
-            "a new run would read their new files and update them again. Continue it with retry(), "
-            "or restore the files and submit without reuse"
-        )
+        raise _build_update_error(info)
+
+
+def require_reused_checkpoints(info: RunInfo, source: StoredTasks, imports: RunImports) -> None:
+    """A Dask update in place may continue a failed run only with every read that it has saved."""
+    if info.status is RunStatus.COMPLETED:
+        return
+    reused_ids = set(map(id, imports.reused_outputs.values()))
+    if not info.status.is_final or any(
+        task.output
+        and source.templates[task.template_index].is_checkpoint
+        and id(task.output) not in reused_ids
+        for task in source.tasks.values()
+    ):
+        raise _build_update_error(info)
+    imports.is_required = bool(reused_ids)
+
+
+def _build_update_error(info: RunInfo) -> InvalidArgumentError:
+    return InvalidArgumentError(
+        f"reuse={info.id} has updated some Dask partitions in place, and has not completed; "
+        "a new run would read their new files and update them again. Continue it with retry(), "
+        "or restore the files and submit without reuse"
+    )

@@ -23,7 +23,7 @@ def summarize_reuse(info: RunInfo, tasks: list[TaskInfo]) -> list[FunctionReuse]
         function = functions.setdefault(task.name, FunctionReuse(task.name))
         function.task_count += 1
         function.reused_count += task.is_reused
-        if info.reuse_of and not task.is_reused and (run_reason or task.parent_index is not None):
+        if not task.is_reused and (run_reason or (info.reuse_of and task.parent_index is not None)):
             kind, name = (run_reason.kind, run_reason.name) if run_reason else ("returned", "")
             reason = RerunReason(task.name, kind, name, 0, task.index)
             other_reasons.setdefault(task.name, reason).task_count += 1

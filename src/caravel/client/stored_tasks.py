@@ -20,6 +20,7 @@ class StoredTasks:
         self.templates: dict[int, TaskTemplate] = {}
         self.blobs: dict[BlobId, bytes] = {}
         self.read_tokens: dict[BlobId, bytes] = {}
+        self.seed_block_index = 0
         self._router = router
         self._deadline = deadline
 
@@ -35,6 +36,7 @@ class StoredTasks:
             self.templates |= page.templates
             self.blobs |= page.inline_blobs
             self.read_tokens |= page.read_tokens
+            self.seed_block_index = max(self.seed_block_index, page.seed_block_index)
             task_indices = task_indices[len(page.tasks) :]
 
     def resolve_redacted_ids(self, known_ids: Iterable[BlobId]) -> None:

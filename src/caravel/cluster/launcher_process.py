@@ -209,7 +209,8 @@ class _NodeForker:
 def main() -> None:
     parent_socket = socket.socket(fileno=int(sys.argv[1]))
     parent_socket.setblocking(True)
-    packet = parent_socket.recv(messages.MAX_PACKET_SIZE)
+    if not (packet := parent_socket.recv(messages.MAX_PACKET_SIZE)):
+        return  # The parent has exited before it could send the settings.
     settings = msgspec.msgpack.decode(packet, type=messages.LauncherSettings)
     directory = Path(settings.directory)
     configure_logging("launcher", get_log_file(directory, "launcher"))

@@ -119,14 +119,27 @@ def pin_reused_versions(selected_text: str, client_text: str, reused_text: str) 
     return format_package_versions(versions)
 
 
+def find_unsatisfied_package(run_text: str, installed_text: str) -> str | None:
+    """Return a package that `run_text` pins and that `installed_text` lacks in that build."""
+    versions = parse_package_versions(installed_text)
+    for name, run_version in parse_package_versions(run_text).items():
+        if is_pinned(run_version) and not satisfies_version(versions.get(name), run_version):
+            return _describe_change(name, run_version, versions.get(name, "not installed"))
+    return None
+
+
+def _describe_change(name: str, old_version: str, new_version: str) -> str:
+    old_release, new_release = remove_digests(old_version), remove_digests(new_version)
+    change = "reinstalled" if old_release == new_release else f"was {old_release}"
+    return f"{name} {new_release} ({change})"
+
+
 def find_changed_package(old_text: str, new_text: str) -> str | None:
     """Return the name and versions of a package that both texts have in different builds."""
     new_versions = parse_package_versions(new_text)
     for name, old_version in parse_package_versions(old_text).items():
         if (new_version := new_versions.get(name, old_version)) != old_version:
-            old_release, new_release = remove_digests(old_version), remove_digests(new_version)
-            change = "reinstalled" if old_release == new_release else f"was {old_release}"
-            return f"{name} {new_release} ({change})"
+            return _describe_change(name, old_version, new_version)
     return None
 
 

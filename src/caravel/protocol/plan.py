@@ -64,6 +64,8 @@ class Plan(Record):
     task_seeds: dict[int, bytes] = {}
     # Each task's group, which is placed on one worker. A hint, and empty in plans of 0.5.0.
     group_indices: bytes = b""
+    # The block of positions from which the tasks of returned graphs take their seeds.
+    seed_block_index: int = 0
 
 
 class ReturnedGraph(Record):

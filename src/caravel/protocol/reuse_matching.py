@@ -39,18 +39,22 @@ def match_tasks(
 
 
 def select_reused_outputs(
-    graph: TaskGraph, matches: Mapping[int, ImportedOutput], executed_indices: Iterable[int]
+    graph: TaskGraph,
+    matches: Mapping[int, ImportedOutput],
+    executed_indices: Iterable[int],
+    restores_checkpoints: bool = False,
 ) -> dict[int, ImportedOutput]:
     """Return the durable `matches` and their ancestors, whose digests must stay as they were.
 
     If `executed_indices` need a value that cannot be restored, all that derives from it runs again.
+    Only the log entries of 0.5.0 and earlier set `restores_checkpoints`.
     """
     matches, pending_indices = dict(matches), list(executed_indices)
     visited_indices = set()
     while pending_indices:
         task_index = pending_indices.pop()
         output = matches.get(task_index)
-        if output and not _can_provide_value(graph, task_index, output):
+        if output and not _can_provide_value(graph, task_index, output, restores_checkpoints):
             pending_indices += _discard_descendants(graph, matches, task_index)
         elif task_index not in visited_indices and not (output and output.reference.is_durable):
             visited_indices.add(task_index)
@@ -64,9 +68,14 @@ def select_reused_outputs(
     return reused_outputs
 
 
-def _can_provide_value(graph: TaskGraph, task_index: int, output: ImportedOutput) -> bool:
-    """A restore would not count toward `max_concurrency`, and must give the same bytes."""
-    may_restore = graph.get_template(task_index).concurrency_limit is None
+def _can_provide_value(
+    graph: TaskGraph, task_index: int, output: ImportedOutput, restores_checkpoints: bool
+) -> bool:
+    """A restore must give the same bytes, which a checkpoint need not. `max_concurrency` is one."""
+    template = graph.get_template(task_index)
+    may_restore = not (
+        template.concurrency_limit if restores_checkpoints else template.is_checkpoint
+    )
     may_restore &= not output.reference.is_unverified
     return output.reference.is_readable and (may_restore or output.reference.is_durable)
 

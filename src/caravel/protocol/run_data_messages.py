@@ -36,6 +36,7 @@ class RunImports(Record):
     reusing_indices: list[int] = []
     matched_indices: list[int] = []  # The tasks that equal one of the reused run.
     package_versions: str = ""  # Of the reused run.
+    is_required: bool = False  # The leader refuses the run if it cannot take `reused_outputs`.
 
     def list_outputs(self) -> list[ImportedOutput]:
         candidates = (output for outputs in self.reuse_table.values() for output in outputs)
@@ -60,6 +61,7 @@ class TaskDefinitions(Record):
     templates: dict[int, TaskTemplate] = {}
     inline_blobs: dict[BlobId, bytes] = {}
     read_tokens: dict[BlobId, bytes] = {}
+    seed_block_index: int = 0  # The least `Plan.seed_block_index` of a run that reuses `tasks`.
 
 
 class ReadTasks(Message):

@@ -1,10 +1,10 @@
 # marks: slow
-# case: csv known-issue: N728
-# case: parquet known-issue: N728
-"""`reuse=` of a failed update in place is not refused if Dask's own reader names the files.
+# case: csv
+# case: parquet
+"""`reuse=` of a failed update in place was not refused if Dask's own reader names the files.
 
 The unchanged graph is `read_csv(...).map_partitions(...).to_csv(...)`, or the same with Parquet.
-Its finished partitions are read and updated again. A refusal must name `retry()`, which must give
+Its finished partitions were read and updated again. A refusal must name `retry()`, which must give
 the right files. The control calls it at once.
 """
 

@@ -52,6 +52,7 @@ class CompiledDaskGraph(CompiledGraph):
     marker_paths: Sequence[str] = ()  # Files that stay unless the run completes.
     file_systems: Sequence[Any] = ()  # Those through which workers write.
     write_targets: WriteTargets = dataclasses.field(default_factory=WriteTargets)
+    updates_in_place: bool = False  # A checkpoint reads data that the graph writes.
 
 
 @pause_garbage_collection()
@@ -109,7 +110,8 @@ def compile_dask_graph(
         editor.inline_calls(lambda x: classifier.get_kind(x) is not None or is_writer_operand(x))
         replace_disk_shuffles(editor, classifier)
         reads = separate_updated_reads(editor, classifier, fuses_stores)
-        side_effects.targets.has_other_effects = bool(reads.checkpoint_keys) or (
+        side_effects.updates_in_place = bool(reads.checkpoint_keys)
+        side_effects.targets.has_other_effects = side_effects.updates_in_place or (
             bool(reads.write_keys) and has_other_user_calls(editor, reads.write_keys)
         )
         reads.checkpoint_keys |= add_marker_barriers(
@@ -148,6 +150,7 @@ def compile_dask_graph(
             marker_paths=marker_paths,
             file_systems=list(side_effects.file_systems.values()),
             write_targets=side_effects.targets,
+            updates_in_place=side_effects.updates_in_place,
         )
 
     # Most graphs pickle, so only a failure is worth pickling each operand separately.

@@ -53,6 +53,7 @@ class SideEffects:
     markers: DirectoryMarkers = dataclasses.field(default_factory=DirectoryMarkers)
     targets: WriteTargets = dataclasses.field(default_factory=WriteTargets)
     allows_writes: bool = True  # If not, a write raises `LocalStepError`.
+    updates_in_place: bool = False
     has_target_check: bool = False  # A task compares the writes to the targets that tasks open.
     file_systems: dict[int, Any] = dataclasses.field(default_factory=dict)  # Of writers, by `id`.
     # By the `id` of their operands, which each entry holds. The encoder pickles a list only once.

@@ -1,7 +1,6 @@
 """Checks, admits and logs new runs."""
 
 import asyncio
-import functools
 import hashlib
 import time
 import zlib
@@ -31,6 +30,7 @@ from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_
 from caravel.protocol.package_versions import (
     find_changed_package,
     find_replaced_library,
+    find_unsatisfied_package,
     pin_reused_versions,
     remove_digests,
     select_package_versions,
@@ -54,7 +54,10 @@ from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
 from caravel.store.leader.stalls import check_needs
 from caravel.store.runs.record import RunHeader, RunRecord, encode_record
-from caravel.store.runs.retry_records import checkpoint_mismatched_function
+from caravel.store.runs.retry_records import (
+    checkpoint_mismatched_function,
+    discard_computed_outputs,
+)
 from caravel.store.runs.task_reports import TokenIssuer
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
@@ -138,6 +141,11 @@ class RunSubmissions:
                 imports = request.imports
                 name = find_changed_package(reused_versions, versions)
                 if name := name or find_replaced_library(reused_versions, request.package_versions):
+                    if imports.is_required:
+                        raise IncompatibleVersionError(
+                            f"the workers have {name}, so reuse={header.reuse_of} would read and "
+                            "update its finished partitions again; install the earlier build"
+                        )
                     # Equal tasks use packages that both runs list, so nothing can be reused.
                     imports = RunImports(imports.referenced_outputs)
                     header.rerun_reasons = [RerunReason("", "package", name, plan.task_count, 0)]
@@ -194,11 +202,10 @@ class RunSubmissions:
             reuse_of=None,
             rerun_reasons=[],
         )
-        versions = remove_digests(record.plan.templates[0].package_versions)
-        select_versions = functools.partial(
-            self._select_versions, versions, record.plan, header.pool
-        )
-        versions = await self._wait_for_workers(select_versions)
+        versions = await self._select_retry_versions(record.plan, header.pool)
+        change = find_unsatisfied_package(record.plan.templates[0].package_versions, versions)
+        if change:
+            header.rerun_reasons = [RerunReason("", "package", change, record.plan.task_count, 0)]
         # A retry has its own executors: their state may be what failed the run.
         client_key = _compute_client_key(principal, header.user, new_run_id.encode())
         templates = _replace_template_fields(
@@ -209,6 +216,10 @@ class RunSubmissions:
 
         async def prepare_operation() -> AddRetry:
             retry_record = await asyncio.to_thread(checkpoint_mismatched_function, record)
+            if change:
+                retry_record = await asyncio.to_thread(
+                    discard_computed_outputs, retry_record, change
+                )
             archive = await asyncio.to_thread(zlib.compress, encode_record(retry_record), 1)
             operation = AddRetry(header, archive, 0, key, fingerprint)
             _check_operation_size(operation, limits.MAX_SUBMISSION_SIZE)
@@ -280,16 +291,29 @@ class RunSubmissions:
                     f"{field} has length={len(text)}, over max_name_length={limits.MAX_NAME_LENGTH}"
                 )
 
-    def _select_versions(self, client_versions: str, plan: Plan, pool: str) -> str:
-        sessions = self._registry.sessions.values()
-        worker_versions = (
+    def _list_worker_versions(self, plan: Plan, pool: str) -> list[str]:
+        return [
             registration.package_versions
-            for session in sessions
+            for session in self._registry.sessions.values()
             if (registration := session.registration).pool == pool
             and registration.python_version == plan.python_version
             and not session.heartbeat.is_draining
-        )
+        ]
+
+    def _select_versions(self, client_versions: str, plan: Plan, pool: str) -> str:
+        worker_versions = self._list_worker_versions(plan, pool)
         return select_package_versions(client_versions, worker_versions, self._has_all_workers())
+
+    async def _select_retry_versions(self, plan: Plan, pool: str) -> str:
+        """Keep the builds of the failed run, unless the pool has only workers with others."""
+        run_versions = plan.templates[0].package_versions
+        while (texts := set(self._list_worker_versions(plan, pool))) and all(
+            find_unsatisfied_package(run_versions, text) for text in texts
+        ):
+            if self._has_all_workers() and time.monotonic() >= self._worker_return_deadline:
+                return self._select_versions(remove_digests(run_versions), plan, pool)
+            await asyncio.sleep(WORKER_POLL_INTERVAL_S)
+        return run_versions
 
     def _has_all_workers(self) -> bool:
         """Return False while the workers of the previous leader are still connecting."""

@@ -40,7 +40,7 @@ def commit_expansion(run: ActiveRun, command: CommitTask, graph: ReturnedGraph) 
     run.record_commit(command, empty_output)
     if record.reuse is not None and parent_index in record.reuse.reusing_indices:
         reuse_returned_tasks(run, record.reuse, graph, run_indices)
-    elif record.reuse is not None:
+    else:
         assign_reuse_seeds(run, {}, task_indices, is_returned=True)
     if is_result_reused := record.outputs[-1] is not None:
         task_indices += run.get_successors(task_indices[-1])

@@ -1,4 +1,4 @@
-"""Prepares the retry of a run that failed because a recomputed output had other bytes.
+"""Discards the outputs that a retry cannot keep: after a digest mismatch, or a package change.
 
 The leader logs the result, so none of this is part of log application.
 """
@@ -8,6 +8,8 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from caravel.protocol.dask_limits import UPDATE_TASK_NAME
+from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.task_graph import TaskGraph
 from caravel.store.runs.record import RunRecord
 
@@ -32,6 +34,31 @@ def checkpoint_mismatched_function(record: RunRecord) -> RunRecord:
     record = replace(record, plan=plan, outputs=record.outputs.copy())
     record.checkpointed_names = [*record.checkpointed_names, *names]
     _discard_unrestorable_inputs(record)
+    _remove_discarded_expansions(record)
+    return record
+
+
+def discard_computed_outputs(record: RunRecord, package_change: str) -> RunRecord:
+    """Return a copy that has only the outputs of `get_output`, which no task can compute.
+
+    Raise if that would repeat a checkpoint, such as the read of data that the run has overwritten.
+    """
+    graph = TaskGraph(record.plan, record.expansions)
+    record = replace(record, plan=replace(record.plan), outputs=record.outputs.copy(), reuse=None)
+    for index, output in enumerate(record.outputs):
+        template = graph.get_template(index)
+        is_root_import = index in record.reused_indices and not graph.get_inputs(index)
+        if is_root_import and (template.name, template.retries) == ("get_output", 0):
+            continue
+        # A function may also ask for a checkpoint while it runs.
+        is_checkpoint = template.is_checkpoint or record.temporary_indices.get(index) is False
+        if (output and output.is_durable and is_checkpoint) or template.name == UPDATE_TASK_NAME:
+            raise IncompatibleVersionError(
+                f"the workers have {package_change}, so a retry would mix two builds, or repeat "
+                f"the finished checkpoint {template.name!r} of run_id={record.header.run_id}; "
+                "start a worker with the earlier build, or submit the graph again"
+            )
+        record.outputs[index] = None
     _remove_discarded_expansions(record)
     return record
 

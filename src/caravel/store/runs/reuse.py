@@ -22,8 +22,11 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
     record = run.record
     record.checkpointed_names, record.reuse = failed_record.checkpointed_names, failed_record.reuse
     record.edge_count, record.plan_size = failed_record.edge_count, failed_record.plan_size
-    if record.checkpointed_names:
-        record.reuse = None  # It may have the output whose restore gave other bytes.
+    if record.checkpointed_names and record.reuse is not None:
+        # The table may have the output whose restore gave other bytes, so no task matches it.
+        # Returned graphs must still avoid its seeds, which the kept outputs have.
+        unmatchable_state = replace(record.reuse, reusing_indices={}, matched_indices={})
+        record.reuse = unmatchable_state if run.context.rules.version >= 5 else None
     reused_outputs = [output for output in failed_record.outputs if output and output.is_durable]
     for output in reused_outputs:  # The list grows by the ancestors.
         task_index = output.task_index
@@ -74,7 +77,9 @@ def reuse_returned_tasks(
         if all(index in state.matched_indices for index in origin_indices):
             state.reusing_indices[task_index] = None
     executed_indices = [index for index in new_indices if index not in matches] + new_indices[-1:]
-    reused_outputs = select_reused_outputs(plan_graph, matches, executed_indices)
+    reused_outputs = select_reused_outputs(
+        plan_graph, matches, executed_indices, restores_checkpoints=run.context.rules.version < 5
+    )
     outputs_by_run_index = {run_indices[index]: item for index, item in reused_outputs.items()}
     assign_reuse_seeds(
         run,

@@ -1,14 +1,40 @@
-"""The random seeds of a run in which some tasks have the outputs of an earlier run."""
+"""The random seeds of a run in which some tasks have the outputs of an earlier run.
+
+A seed ends with a position. Each plan takes its positions from one block, normally block 0.
+"""
 
 from collections.abc import Iterable, Mapping
 
-from caravel.protocol.plan import RANDOM_SEEDS_SIZE, list_seed_streams
+from caravel.protocol.plan import RANDOM_SEEDS_SIZE, build_task_seed, list_seed_streams
 from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.store.runs.record import RunRecord
 from caravel.store.runs.run import ActiveRun
 
 _POSITION_SIZE = 4
 _POSITION_STRIDE = 1 << 18  # Above the position of any task in a plan.
 _MAX_POSITION = (1 << 8 * _POSITION_SIZE) - 1
+_BLOCK_COUNT = _MAX_POSITION // _POSITION_STRIDE + 1
+
+
+def find_unused_seed_block(record: RunRecord, task_indices: Iterable[int]) -> int:
+    """Return the block for the returned graphs of a run that reuses `task_indices` of `record`.
+
+    The result of a returned graph is reused without its tasks. While their seeds derive from that
+    of their parent, reserving the parent's seed is enough. Otherwise a later block avoids them all.
+    """
+    plan = record.plan
+    block_indices = [
+        _get_position(plan.task_seeds[index]) // _POSITION_STRIDE
+        for index in plan.task_seeds.keys() & task_indices
+        if index >= plan.task_count and (commit := record.commits[index]) and commit.drawn_mask
+    ]
+    if not (block_indices or plan.seed_block_index):
+        return 0
+    return (max([plan.seed_block_index, *block_indices]) + 1) % _BLOCK_COUNT
+
+
+def _get_position(seed: bytes) -> int:
+    return int.from_bytes(seed[RANDOM_SEEDS_SIZE:], "little")
 
 
 def assign_reuse_seeds(
@@ -33,13 +59,13 @@ def assign_reuse_seeds(
             if seed != own_seed:
                 seeds[task_index] = seed
     table_streams = run.reuse_table_streams if is_returned else set()
-    for task_index in task_indices if used_streams or table_streams else ():
+    offset = run.record.plan.seed_block_index % _BLOCK_COUNT * _POSITION_STRIDE * is_returned
+    for task_index in task_indices if used_streams or table_streams or offset else ():
         if task_index in outputs or not (seed := run.graph.get_random_seed(task_index)):
             continue
-        position = int.from_bytes(seed[RANDOM_SEEDS_SIZE:], "little")
-        while (
-            any(x in used_streams or x in table_streams for x in list_seed_streams(seed))
-            and (position := position + _POSITION_STRIDE) <= _MAX_POSITION
-        ):
-            seed = seed[:RANDOM_SEEDS_SIZE] + position.to_bytes(_POSITION_SIZE, "little")
-            seeds[task_index] = seed
+        own_position = _get_position(seed)
+        for position in range(own_position + offset, _MAX_POSITION + 1, _POSITION_STRIDE):
+            if position != own_position:
+                seed = seeds[task_index] = build_task_seed(seed[:RANDOM_SEEDS_SIZE], position)
+            if not any(x in used_streams or x in table_streams for x in list_seed_streams(seed)):
+                break

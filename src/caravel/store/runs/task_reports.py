@@ -13,6 +13,7 @@ from caravel.protocol.run_data_messages import ImportedOutput, TaskDefinition, T
 from caravel.protocol.task_graph import TaskGraph
 from caravel.store.read_tokens import create_output_token
 from caravel.store.runs.record import RunRecord
+from caravel.store.runs.seeds import find_unused_seed_block
 
 TokenIssuer = Callable[[BlobId], bytes]
 
@@ -53,6 +54,7 @@ def read_task_definitions(
         page_size += len(task.output.reference.inline_data or b"") if task.output else 0
         if page_size >= limits.MAX_PAGE_SIZE:
             break
+    page.seed_block_index = find_unused_seed_block(record, task_indices[: len(page.tasks)])
     if not may_read_code:
         page.templates = {index: _redact_template(item) for index, item in page.templates.items()}
         return page
