@@ -1,7 +1,9 @@
 """The cluster file: replica addresses and the credentials of one principal."""
 
 import os
+import re
 import tomllib
+import urllib.parse
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -22,6 +24,8 @@ CLUSTER_FILE_NAME = "cluster.toml"
 CLUSTER_FILE_VARIABLE = "CARAVEL_CLUSTER"
 DEFAULT_DIRECTORY = Path(".caravel")
 
+_URL_TEXT_PATTERN = re.compile(r"[\w.~:/?#\[\]@!$&'()*+,;=%-]*", re.ASCII)  # RFC 3986.
+
 
 class ObjectStorageConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     """An S3-compatible bucket that holds the durable blobs instead of the replicas' disks."""
@@ -31,6 +35,27 @@ class ObjectStorageConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defau
     endpoint: str | None = None
     region: str = "us-east-1"
     prefix: str = ""
+
+    def __post_init__(self) -> None:
+        if self.endpoint is not None:
+            self.endpoint = self.endpoint.strip()
+        # The S3 client panics at its first request if these do not form a valid URL.
+        for name in ("bucket", "region", "endpoint"):
+            if not _URL_TEXT_PATTERN.fullmatch(value := getattr(self, name) or ""):
+                raise ConfigurationError(f"{name}={value!r} has a character that no URL may have")
+        if self.endpoint and not _is_http_url(self.endpoint):
+            raise ConfigurationError(
+                f"endpoint={self.endpoint!r} must have the form https://HOST[:PORT] or "
+                "http://HOST[:PORT]"
+            )
+
+
+def _is_http_url(text: str) -> bool:
+    try:
+        url = urllib.parse.urlsplit(text)
+        return url.scheme in ("http", "https") and bool(url.hostname) and url.port != 0
+    except ValueError:
+        return False
 
 
 class ClusterConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):

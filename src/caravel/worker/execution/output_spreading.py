@@ -10,7 +10,7 @@ from typing import NamedTuple
 from caravel.protocol.blob_pins import build_pin_id
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError
 from caravel.protocol.identifiers import build_output_blob_id, get_shard_index
-from caravel.protocol.limits import MAX_TABLE_BLOB_SIZE
+from caravel.protocol.limits import KIB
 from caravel.protocol.tasks import BlobReceipt, TaskSpec
 from caravel.store_client.blobs.backlogs import ShardBacklog, measure_backlogs
 from caravel.store_client.blobs.client import BlobClient
@@ -20,6 +20,7 @@ from caravel.worker.execution.pin_requests import PinRequests
 logger = logging.getLogger(__name__)
 
 MIN_SPREAD_RESULT_SIZE = 32_000_000
+MIN_SPREAD_BLOB_SIZE = 256 * KIB  # Smaller ones share requests, and a pin would double their cost.
 # Simultaneous writers see equal backlogs, so they keep their evenly spread first choices unless
 # the second is better by this factor and this time.
 _MIN_GAIN_FACTOR = 1.5
@@ -62,7 +63,7 @@ class OutputSpreader:
 
     def should_spread(self, spec: TaskSpec, size: float) -> bool:
         return (
-            size > MAX_TABLE_BLOB_SIZE
+            size >= MIN_SPREAD_BLOB_SIZE
             and size * spec.durable_task_count >= MIN_SPREAD_RESULT_SIZE
             and len(self._shards) > 1
         )
