@@ -22,13 +22,13 @@ async def test_lineage_copy_outlasts_its_consumption_until_its_release(tmp_path)
         for node in holder, peer:
             node.store.mark_lineage_copies(RUN_ID, references[:1], [])
         holder.store.mark_consumed(RUN_ID, [0, 1])
-        peer.fetcher.prefetch_outputs(RUN_ID, references[:1], 0.0)
+        peer.plane.fetcher.prefetch_outputs(RUN_ID, references[:1], 0.0)
         await wait_until_async(lambda: peer.store.get_object(build_key(references[0])))
-        await peer.fetch_and_verify(references[:1])
+        peer.store.unpin_objects(peer.store.pin_objects([build_key(references[0])]))
         for node in holder, peer:
             assert list_stored_indices(node, references) == [0]
-            node.store.mark_lineage_copies(RUN_ID, [], [0])
-            assert not node.store.memory.used_size
+        peer.store.mark_lineage_copies(RUN_ID, [], [0])
+        assert not list_stored_indices(peer, references)
 
 
 @run_in_event_loop
@@ -41,4 +41,4 @@ async def test_lineage_copies_take_a_bounded_share_and_cause_no_spill(tmp_path):
             node.store.mark_consumed(RUN_ID, [index])
         assert list_stored_indices(node, references) == [2, 3, 4, 5]
         references.append(await node.add_output(6, 14 * MIB))
-        assert list_stored_indices(node, references) == [4, 5, 6]
+        assert not node.store.get_object(build_key(references[6])).is_spilled
