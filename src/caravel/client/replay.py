@@ -184,5 +184,6 @@ def _detach_value(value: object) -> Callable[[], Any] | None:
 
 def _reproduce_value(value: object, reference: OutputReference) -> tuple[SerializedOutput, bool]:
     """The second item is whether `value` is the committed one."""
-    output = reproduce_output(value, reference.digest, CommittedForm(0))
+    form = CommittedForm(reference.format_version, reference.value_digest)
+    output = reproduce_output(value, reference.digest, form)
     return output or serialize_output(value), output is not None

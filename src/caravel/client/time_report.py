@@ -8,7 +8,7 @@ import statistics
 from collections.abc import Iterator, Mapping, Sequence
 
 from caravel.client.critical_path import CriticalPath, Phase, get_execution_time
-from caravel.client.formatting import format_duration
+from caravel.client.formatting import format_duration, format_size
 from caravel.protocol.client_messages import RunInfo, TaskInfo
 from caravel.protocol.identifiers import WorkerId, get_worker_address
 from caravel.protocol.usage_messages import MAX_SAMPLE_TIME_COUNT
@@ -126,6 +126,8 @@ def build_time_report(
         _describe_duration(report, info, bound_text),
         *_list_causes(report, descriptions),
     ]
+    if info.stored_sizes:
+        report.findings.append(_describe_stored_sizes(info.stored_sizes))
     return report
 
 
@@ -229,6 +231,11 @@ def _describe_duration(report: TimeReport, info: RunInfo, bound_text: str) -> st
     scope = " for its tasks so far" if info.status != "completed" else ""
     min_text = format_duration(report.min_duration_s)
     return f"{text}. The least possible{scope} is {min_text}: {bound_text}."
+
+
+def _describe_stored_sizes(sizes: Mapping[str, int]) -> str:
+    items = sorted(sizes.items(), key=lambda item: -item[1])
+    return f"It stored {', '.join(f'{format_size(size)} of {reason}' for reason, size in items)}."
 
 
 def _describe_functions(report: TimeReport) -> str:

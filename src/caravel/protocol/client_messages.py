@@ -148,6 +148,7 @@ class RunInfo(Record):
     reuse_of: RunId | None = None  # The run that `submit` got as `reuse`.
     rerun_reasons: list[RerunReason] = []
     pool_slot_count: int = 0  # At the submission. It is 0 for a run from before 0.4.0.
+    stored_sizes: dict[str, int] = {}  # By reason, the bytes of outputs that it has stored.
 
     def __post_init__(self) -> None:
         # Also called on decoding: the history of 0.2.1 lacks the field.

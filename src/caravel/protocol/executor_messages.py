@@ -112,10 +112,6 @@ class TaskSucceeded(Message):
     value_digest: bytes = b""
     remainder: Remainder | None = None
 
-    @property
-    def is_stable(self) -> bool:
-        return not self.unverified_name
-
 
 class ExecutorChanged(Message):
     """Precedes a task's reply if one of its fields has changed."""

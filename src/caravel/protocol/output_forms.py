@@ -7,7 +7,7 @@ from caravel.protocol.limits import KIB, MAX_INLINE_OUTPUT_SIZE, MIB
 from caravel.protocol.structs import Record
 
 # 0 is the format of 0.5.0 and earlier. 1 keeps overlapping views, and omits the caches of dtypes.
-OUTPUT_FORMAT_VERSION = 0
+OUTPUT_FORMAT_VERSION = 1
 
 # These limit a compressed remainder. An output whose remainder is larger is stored whole.
 MAX_REMAINDER_SIZE = 256 * KIB

@@ -76,7 +76,7 @@ def _can_provide_value(
     may_restore = not (
         template.concurrency_limit if restores_checkpoints else template.is_checkpoint
     )
-    may_restore &= not output.reference.is_unverified
+    may_restore &= not output.reference.is_unverified or output.remainder is not None
     return output.reference.is_readable and (may_restore or output.reference.is_durable)
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.output_forms import Remainder
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import OutputReference
@@ -21,6 +22,8 @@ class ImportedOutput(Record):
     drawn_mask: int = 0  # See `TaskOutput`.
     is_temporary: bool = False  # The completion of `run_id` would have released its blob.
     is_optional: bool = False  # A filling store would have released it after its last reader.
+    remainder: Remainder | None = None  # Only for the run's owner and admins.
+    remainder_base: bytes = b""
 
 
 ReuseTable = dict[bytes, list[ImportedOutput]]

@@ -9,6 +9,7 @@ import msgspec
 from caravel.protocol.blob_pins import ShardIndex, build_pin_id
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId, build_output_blob_id
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_SUMMARIZED_INPUT_COUNT
+from caravel.protocol.output_forms import CommittedForm, Remainder
 from caravel.protocol.placement import InputSummary, TaskEstimate
 from caravel.protocol.plan import ReturnedGraph, TaskTemplate
 from caravel.protocol.ranges import (
@@ -46,6 +47,8 @@ class OutputReference(Record):
     copy_holders: tuple[WorkerId, ...] = ()  # Further sources. A hint that the leader adds.
     # The shard that stores the blob under a pin of `source_run_id`, if that is not the run's own.
     blob_shard_index: ShardIndex | None = None
+    format_version: int = 0  # These two are those of `TaskOutput`.
+    value_digest: bytes = b""
 
     def __post_init__(self) -> None:
         if not 0 <= self.size <= MAX_OUTPUT_SIZE:
@@ -129,6 +132,9 @@ class TaskSpec(Record):
     is_nested: bool = False  # A task has submitted its run.
     # Of a run output or a checkpoint: how many such tasks its run has. Their uploads are spread.
     durable_task_count: int = 0
+    max_remainder_size: int = 0  # 0 if the output will not be recomputed.
+    remainder_base: bytes = b""  # The compression dictionary of its remainder.
+    committed_form: CommittedForm | None = None  # Set for a restore.
 
 
 class TaskOutput(Record):
@@ -150,6 +156,10 @@ class TaskOutput(Record):
     is_unverified: bool = False  # It has a type whose bytes may depend on its process.
     needs_checkpoint: bool = False  # See `TaskSucceeded`.
     blob_shard_index: ShardIndex | None = None  # Another shard that has logged a pin for it.
+    unverified_name: str = ""  # Of that type, or of another cause.
+    format_version: int = 0  # See `OUTPUT_FORMAT_VERSION`.
+    value_digest: bytes = b""  # Set if it has masked elements. It covers all the other bytes.
+    remainder: Remainder | None = None  # With it, an unverified output needs no upload.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

@@ -5,6 +5,12 @@ import msgspec
 from caravel.protocol import limits
 from caravel.protocol.errors import InvalidArgumentError, SerializationError
 from caravel.protocol.identifiers import DIGEST_SIZE
+from caravel.protocol.output_forms import (
+    MAX_REMAINDER_SIZE,
+    MAX_TYPE_NAME_LENGTH,
+    OUTPUT_FORMAT_VERSION,
+    Remainder,
+)
 from caravel.protocol.ranges import MAX_OUTPUT_SIZE
 from caravel.protocol.tasks import TaskFailure
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
@@ -38,6 +44,10 @@ def check_commit(command: CommitTask) -> CommitTask | FailAttempt:
         len(output.digest) == DIGEST_SIZE
         and 0 <= output.size <= MAX_OUTPUT_SIZE
         and len(output.inline_data or b"") <= limits.MAX_INLINE_DURABLE_OUTPUT_SIZE
+        and (output.remainder is None or _is_valid_remainder(output.remainder))
+        and len(output.value_digest) <= DIGEST_SIZE
+        and len(output.unverified_name) <= MAX_TYPE_NAME_LENGTH
+        and 0 <= output.format_version <= OUTPUT_FORMAT_VERSION
     ):
         return command
     message = (
@@ -49,6 +59,10 @@ def check_commit(command: CommitTask) -> CommitTask | FailAttempt:
     return FailAttempt(
         command.worker_id, command.request_id, command.run_id, task_index, epoch, failure
     )
+
+
+def _is_valid_remainder(remainder: Remainder) -> bool:
+    return len(remainder.data) <= MAX_REMAINDER_SIZE and len(remainder.base_digest) <= DIGEST_SIZE
 
 
 def limit_failure_size(failure: TaskFailure) -> None:

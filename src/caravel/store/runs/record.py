@@ -14,6 +14,7 @@ from caravel.protocol.structs import Record
 from caravel.protocol.task_graph import Expansion
 from caravel.protocol.tasks import OutputReference, TaskFailure
 from caravel.protocol.versions import remove_format_version
+from caravel.store.runs.remainders import RemainderTable
 
 RECORD_FORMAT_VERSION = 2
 
@@ -149,6 +150,8 @@ class RunRecord(Record):
     temporary_indices: dict[int, bool] = {}  # True if only its unverified type made it stored.
     temporary_size: int = 0
     unsurveyed_ids: list[WorkerId] = []  # Of the latest `PlanRestores`.
+    remainders: RemainderTable = msgspec.field(default_factory=RemainderTable)
+    stored_sizes: dict[str, int] = {}  # See `RunInfo`.
 
 
 def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:

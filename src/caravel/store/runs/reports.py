@@ -47,6 +47,7 @@ def build_run_info(
         reuse_of=header.reuse_of,
         rerun_reasons=header.rerun_reasons,
         pool_slot_count=header.pool_slot_count,
+        stored_sizes=record.stored_sizes.copy(),
     )
 
 

@@ -21,6 +21,7 @@ from caravel.store.runs.lineage import (
     unblock_readers,
 )
 from caravel.store.runs.record import Assignment, Commit
+from caravel.store.runs.remainders import has_same_value, replace_value
 from caravel.store.runs.run import ActiveRun
 
 
@@ -111,18 +112,19 @@ def commit_restore(
     faults = run.get_fault_counts(task_index)
     assignment = run.record.assignments[task_index]
     is_replaceable = assignment.is_replaceable and not result.returned_graph
-    if result.digest == output.digest or is_replaceable:
+    is_equal = has_same_value(output, result)
+    if is_equal or is_replaceable:
+        output = (
+            replace(output, digest=result.digest) if is_equal else replace_value(output, result)
+        )
         is_uploaded = result.receipts is not None and not result.returned_graph
-        is_replaced = result.digest != output.digest
         if is_uploaded and run.context.rules.version >= 4:
-            output = replace(output, digest=result.digest)
             if not run.add_output_blob(output, result):
                 return None
+        elif result.remainder:
+            run.add_remainder(output, result.remainder)
         faults.restore_count += 1
-        if is_replaced:
-            output = replace(
-                output, digest=result.digest, size=result.size, has_globals=result.has_globals
-            )
+        if not is_equal:
             run.record.commits[task_index] = Commit(
                 worker_id,
                 0,

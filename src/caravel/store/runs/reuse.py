@@ -22,6 +22,7 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
     record = run.record
     record.checkpointed_names, record.reuse = failed_record.checkpointed_names, failed_record.reuse
     record.edge_count, record.plan_size = failed_record.edge_count, failed_record.plan_size
+    record.remainders = failed_record.remainders.copy()
     if record.checkpointed_names and record.reuse is not None:
         # The table may have the output whose restore gave other bytes, so no task matches it.
         # Returned graphs must still avoid its seeds, which the kept outputs have.
@@ -121,6 +122,10 @@ def _import_output(run: ActiveRun, task_index: int, output: ImportedOutput) -> N
         output.producer_id, log_index, now, now, output.duration_s, 0.0, output.drawn_mask
     )
     _commit_reused_output(run, reference, commit)
+    if output.remainder:
+        if output.remainder_base:
+            run.record.remainders.add_base(output.remainder_base)
+        run.add_remainder(reference, output.remainder)
     run.record.ready_indices[task_index] = log_index
 
 

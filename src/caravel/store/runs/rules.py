@@ -4,7 +4,7 @@ Each log entry carries the values of its proposer. Log application reads only th
 release computes the same replicated state from one log.
 """
 
-from caravel.protocol import limits, run_data_limits
+from caravel.protocol import limits, output_forms, run_data_limits
 from caravel.protocol.structs import FrozenRecord
 
 
@@ -33,6 +33,7 @@ class ApplyRules(FrozenRecord, frozen=True):
     max_unreported_restore_ms: int = 0
     # A task tries this many workers whose machines fail it. A repeat on one counts as a crash.
     max_faulty_worker_count: int = 0
+    max_total_remainder_size: int = 0  # Of one run. Its specs allow for half of this.
 
 
 CURRENT_RULES = ApplyRules(
@@ -53,6 +54,7 @@ CURRENT_RULES = ApplyRules(
     max_tried_copy_count=3,
     max_unreported_restore_ms=2000,
     max_faulty_worker_count=limits.MAX_EXCLUDED_WORKER_COUNT,
+    max_total_remainder_size=2 * output_forms.MAX_TOTAL_REMAINDER_SIZE,
 )
 
 # The constants of 0.2.1 and earlier releases. They are part of log entry format 1.

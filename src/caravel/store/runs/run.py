@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from caravel.protocol import limits
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
 from caravel.protocol.identifiers import BlobId, WorkerId, get_cpu_type
+from caravel.protocol.output_forms import Remainder
 from caravel.protocol.plan import TaskTemplate, list_seed_streams
 from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.task_graph import TaskGraph
@@ -19,6 +20,8 @@ from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.inline_sizes import InlineSizes
 from caravel.store.runs.ownership import TaskOwnership
 from caravel.store.runs.record import Commit, FaultCounts, ReuseState, RunRecord
+from caravel.store.runs.remainders import RemainderTable
+from caravel.store.runs.stored_sizes import REMAINDER_REASON, add_stored_size, get_storage_reason
 
 
 class ActiveRun:
@@ -114,6 +117,9 @@ class ActiveRun:
             spec.durable_task_count = record.template_task_counts[
                 graph.get_template_index(task_index)
             ]
+        record.remainders.complete_spec(
+            spec, output, graph.get_template_index(task_index), self.remaining_task_count
+        )
         if faults or record.declines:
             spec.excluded_worker_ids = self.list_excluded_workers(task_index)
         if output is not None:  # Until it starts, a restore can be cancelled.
@@ -184,6 +190,9 @@ class ActiveRun:
             spec = self.build_spec(task_index)
             input_count += len(spec.inputs)
             size += len(spec.arguments) + len(spec.template.package_versions)
+            size += len(spec.remainder_base)
+            if spec.committed_form and spec.committed_form.remainder:
+                size += len(spec.committed_form.remainder.data)
             if spec.literal_blob_ids:
                 size += len(spec.literal_blob_ids) * len(spec.literal_blob_ids[0])
             for output in spec.inputs:
@@ -212,9 +221,13 @@ class ActiveRun:
             record.pending_reader_counts[task_index] or 1,
             has_globals=output.has_globals,
             is_unverified=output.is_unverified,
+            format_version=output.format_version,
+            value_digest=output.value_digest,
         )
         if is_stored and not self.add_output_blob(reference, output):
             return CommandResult(command.request_id, [], [], are_receipts_stale=True)
+        if output.remainder:
+            self.add_remainder(reference, output.remainder)
         self.record_commit(command, reference)
         ready_indices = self.decrement_successors(task_index, worker_id)
         if is_run_output := task_index in graph.output_indices:
@@ -237,7 +250,20 @@ class ActiveRun:
         self.context.new_blob_ids.append(blob_id)
         is_optional = output.is_unverified and not output.needs_checkpoint
         self.mark_if_temporary(reference.task_index, output.size, is_optional)
+        if self.context.rules.version >= 5:
+            is_run_output = reference.task_index in self.graph.output_indices
+            is_checkpoint = self.get_template(reference.task_index).is_checkpoint
+            is_checkpoint |= reference.task_index in self.graph.durable_indices
+            reason = get_storage_reason(output, is_run_output, is_checkpoint)
+            add_stored_size(self.record.stored_sizes, reason, output.size)
         return True
+
+    def add_remainder(self, reference: OutputReference, remainder: Remainder) -> None:
+        index = self.get_template_index(reference.task_index)
+        max_size = self.context.rules.max_total_remainder_size
+        if size := self.record.remainders.add_remainder(reference, remainder, index, max_size):
+            add_stored_size(self.record.stored_sizes, REMAINDER_REASON, size)
+            self.context.run_growths.append((self.run_id, 0, size))
 
     def mark_if_temporary(self, task_index: int, size: int, is_optional: bool = False) -> None:
         """The run's completion releases a stored output that need not be durable."""
@@ -363,6 +389,7 @@ class ActiveRun:
         if status is RunStatus.COMPLETED:  # A retry would need them.
             self.release_temporary_outputs(list(self.record.temporary_indices))
             self.record.temporary_size = 0
+            self.record.remainders = RemainderTable()
 
     def list_consumed_temporary_indices(self) -> list[int]:
         """No valid spec refers to their blobs."""

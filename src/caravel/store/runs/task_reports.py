@@ -47,6 +47,10 @@ def read_task_definitions(
             task.output.random_seed = task.random_seed or task_index.to_bytes(4, "little")
             if task.output.drawn_mask and not may_read_code:  # A restore would need its seed.
                 task.output.reference.is_unverified, task.output.is_optional = True, False
+        if task.output and may_read_code:
+            remainder, base = record.remainders.find_remainder(task.output.reference)
+            task.output.remainder, task.output.remainder_base = remainder, base
+            page_size += len(remainder.data) + len(base) if remainder else 0
         page.tasks.append(task)
         page.templates[task.template_index] = graph.get_template(task_index)
         blob_ids.update(literal_blob_ids)

@@ -259,6 +259,9 @@ class ExecutorPool(Generic[ExecutionT]):
             {index for index, item in enumerate(spec.inputs) if item.reader_count > 1},
             spec.literal_blob_ids,
             spec.task_index,
+            spec.max_remainder_size,
+            spec.remainder_base,
+            spec.committed_form,
         )
 
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:

@@ -72,7 +72,9 @@ class OutputPublisher:
             self.events.handle_task_success(spec, output)
             return
         spec.is_durable |= reply.needs_checkpoint
-        if not (reply.is_stable or reply.is_graph or spec.is_durable):
+        if spec.is_durable:
+            output.remainder = None
+        elif _needs_storage(output):
             spec.is_durable = self._reserve_upload(spec, output)
         key = (spec.run_id, spec.task_index, reply.digest)
         # Once it is uploaded, the local copy of a durable output is only a cache.
@@ -123,7 +125,7 @@ class OutputPublisher:
         if _needs_upload(spec, output):
             self.upload_output(spec, output)
             self.events.handle_slot_released(spec)
-        elif output.is_unverified and self._request_upload(spec, output):
+        elif _needs_storage(output) and self._request_upload(spec, output):
             self.events.handle_slot_released(spec)
         else:
             self.events.handle_task_success(spec, output)
@@ -168,6 +170,11 @@ class OutputPublisher:
             self.events.handle_task_success(spec, output)
         else:
             self.events.handle_task_interrupted(spec)
+
+
+def _needs_storage(output: TaskOutput) -> bool:
+    """Return whether a recomputation may give other bytes. A full store takes no such output."""
+    return output.is_unverified and output.remainder is None
 
 
 def _needs_upload(spec: TaskSpec, output: TaskOutput) -> bool:

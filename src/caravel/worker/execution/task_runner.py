@@ -162,7 +162,9 @@ class TaskRunner:
         def build_executions() -> Iterator[PinnedExecution]:
             batch_size = 0
             for spec in itertools.islice(specs, MAX_TASK_BATCH_COUNT):
-                batch_size += len(spec.arguments)
+                batch_size += len(spec.arguments) + len(spec.remainder_base)
+                if spec.committed_form and spec.committed_form.remainder:
+                    batch_size += len(spec.committed_form.remainder.data)
                 for reference in spec.inputs:
                     batch_size += reference.size
                 if batch_size > MAX_TASK_BATCH_SIZE or spec.template.timeout_s is not None:
@@ -267,7 +269,10 @@ class TaskRunner:
             result.digest, result.size, None, result.started_at, result.duration_s, None, log_text
         )
         output.drawn_mask, output.has_globals = result.drawn_mask, result.has_globals
-        output.is_unverified = not result.is_stable
+        output.format_version, output.value_digest = result.format_version, result.value_digest
+        if result.unverified_name:
+            output.is_unverified, output.unverified_name = True, result.unverified_name
+            output.remainder = result.remainder
         output.needs_checkpoint = result.needs_checkpoint
         if required_text := spec.template.package_versions:
             output.package_versions = self._packages.describe_unpinned_versions(required_text)

@@ -1,0 +1,96 @@
+"""Keeps the remainders of a run's outputs, and gives them to the specs of recomputations."""
+
+from msgspec.structs import replace
+
+from caravel.protocol import output_forms as limits
+from caravel.protocol.identifiers import compute_digest
+from caravel.protocol.output_forms import CommittedForm, Remainder
+from caravel.protocol.structs import Record
+from caravel.protocol.tasks import OutputReference, TaskOutput, TaskSpec
+
+# A spec may use this share of the unused size, or more if fewer tasks remain.
+_MAX_CONCURRENT_TASK_COUNT = 1024
+
+
+class RemainderTable(Record):
+    remainders: dict[bytes, Remainder] = {}  # By `_get_key`, so equal outputs have one entry.
+    bases: dict[bytes, bytes] = {}  # By digest.
+    template_bases: dict[int, bytes] = {}  # By template index, the digest of its first remainder.
+    size: int = 0
+
+    def copy(self) -> "RemainderTable":
+        tables = self.remainders.copy(), self.bases.copy(), self.template_bases.copy()
+        return RemainderTable(*tables, self.size)
+
+    def add_remainder(
+        self, output: OutputReference, remainder: Remainder, template_index: int, max_size: int
+    ) -> int:
+        """Return the added size. Only specs that are in use together can reach `max_size`."""
+        key, size, previous_size = _get_key(output), len(remainder.data), self.size
+        if size > limits.MIN_REMAINDER_SIZE_LIMIT and self.size + size > max_size:
+            return 0
+        if remainder.base_digest:
+            if remainder.base_digest not in self.bases:
+                return 0
+        elif template_index not in self.template_bases and size <= limits.MAX_REMAINDER_BASE_SIZE:
+            self.template_bases[template_index] = self.add_base(remainder.data)
+        if key not in self.remainders:
+            self.remainders[key] = remainder
+            self.size += size
+        return self.size - previous_size
+
+    def add_base(self, data: bytes) -> bytes:
+        if (digest := compute_digest(data)) not in self.bases:
+            self.bases[digest] = data
+            self.size += len(data)
+        return digest
+
+    def find_remainder(self, output: OutputReference) -> tuple[Remainder | None, bytes]:
+        """Return the remainder of `output` and its base."""
+        remainder = self.remainders.get(_get_key(output))
+        return remainder, self.bases.get(remainder.base_digest, b"") if remainder else b""
+
+    def complete_spec(
+        self, spec: TaskSpec, output: OutputReference | None, template_index: int, task_count: int
+    ) -> None:
+        """`output` is the committed one. `task_count` is that of the run's uncommitted tasks."""
+        if not spec.is_durable:
+            unused_size = limits.MAX_TOTAL_REMAINDER_SIZE - self.size
+            size = unused_size // min(task_count + 1, _MAX_CONCURRENT_TASK_COUNT)
+            size = min(size, limits.MAX_REMAINDER_SIZE)
+            spec.max_remainder_size = max(size, limits.MIN_REMAINDER_SIZE_LIMIT)
+            if base_digest := self.template_bases.get(template_index):
+                spec.remainder_base = self.bases[base_digest]
+        if output is not None:
+            remainder, base = self.find_remainder(output)
+            spec.committed_form = CommittedForm(
+                output.format_version, output.value_digest, remainder
+            )
+            if remainder:
+                spec.remainder_base = base
+
+
+def _get_key(output: OutputReference) -> bytes:
+    return output.value_digest or output.digest
+
+
+def has_same_value(output: OutputReference, result: TaskOutput) -> bool:
+    """The bytes below masks may differ. The reference then takes the digest of `result`."""
+    is_masked = bool(output.value_digest)
+    return result.digest == output.digest or (
+        is_masked and result.value_digest == output.value_digest
+    )
+
+
+def replace_value(output: OutputReference, result: TaskOutput) -> OutputReference:
+    """Return the reference of an unread `output` whose recomputation gave `result`."""
+    return replace(
+        output,
+        digest=result.digest,
+        size=result.size,
+        has_globals=result.has_globals,
+        # Replaying a log of 0.5.0 must keep the flag of the first commit.
+        is_unverified=result.is_unverified if result.format_version else output.is_unverified,
+        format_version=result.format_version,
+        value_digest=result.value_digest,
+    )
