@@ -162,9 +162,6 @@ class SimulatedRunner:
     def discard_output(self, run_id, task_index, digest):
         self._store.discard_object((run_id, task_index, digest))
 
-    def get_recent_link_rate(self, now):
-        return int(self.get_link_rate())
-
     def get_link_rate(self):
         return LINK_RATE
 

@@ -32,6 +32,7 @@ from caravel.protocol.identifiers import get_worker_address
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import MIB
 from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.speeds import LINK_DIRECTIONS, WorkerSpeed
 from caravel.transport.connection import CONNECT_ERRORS
 from caravel.transport.metrics import fetch_metrics
 
@@ -55,11 +56,12 @@ class _NodeRow(msgspec.Struct):
 @cluster_option
 @json_option
 def print_nodes(cluster_file: Path | None, as_json: bool) -> None:
-    """List the store replicas and the registered workers, with their uptimes and restarts."""
+    """List the store replicas and the registered workers, with their uptimes and speeds."""
     config, reports = probe_cluster(load_cluster_config(cluster_file))
     leaders = find_leaders(reports)
     rows = [_describe_replica(report, report.name in leaders) for report in reports]
-    # Every worker registers with every shard, so one leader knows them all.
+    # Every worker registers with every shard, so one leader knows them all. The first also knows
+    # their speeds.
     if leader := next((report for report in reports if report.name in leaders), None):
         workers = _list_workers(config, leader.shard_index)
         workers.sort(key=lambda worker: (len(worker.name), worker.name))
@@ -72,7 +74,7 @@ def print_nodes(cluster_file: Path | None, as_json: bool) -> None:
         print_json(rows)
     else:
         print_table(
-            ["NAME", "ROLE", "ADDRESS", "PID", "STATE", "UPTIME", "RESTARTS", "DETAIL"],
+            ["NAME", "ROLE", "ADDRESS", "PID", "STATE", "UPTIME", "RESTARTS", "SPEED", "DETAIL"],
             [_format_cells(row) for row in rows],
         )
 
@@ -141,7 +143,18 @@ def _format_cells(row: _NodeRow) -> list[object]:
         restart_count = lifetime.restart_count
         details += [f"previous process {item.describe_cause()}" for item in lifetime.exits[-1:]]
     detail = "; ".join(filter(None, details)) or None
-    return [row.name, row.role, row.address, row.pid, row.state, uptime, restart_count, detail]
+    speed = _format_speed(row.worker.speed) if row.worker and row.worker.speed else None
+    identity = [row.name, row.role, row.address, row.pid]
+    return [*identity, row.state, uptime, restart_count, speed, detail]
+
+
+def _format_speed(speed: WorkerSpeed) -> str:
+    rates = [
+        f"{direction} {rate / 1e6:,.0f} MB/s"
+        for direction in LINK_DIRECTIONS
+        if (rate := speed.get_link_rate(direction))
+    ]
+    return ", ".join([f"cpu {speed.cpu_speed:.0%}", *rates])
 
 
 def _describe_replica(report: ReplicaReport, is_leader: bool) -> _NodeRow:
@@ -165,6 +178,8 @@ def _describe_worker(worker: WorkerInfo) -> _NodeRow:
     )
     if worker.pool != DEFAULT_POOL:
         detail += f", pool={worker.pool}"
+    if worker.speed and worker.speed.slow_resources:
+        detail += f"; slow {' and '.join(worker.speed.slow_resources)}, so tasks avoid it"
     if worker.local_failure_count:
         detail += (
             f"; failed {worker.local_failure_count} tasks that succeeded elsewhere "

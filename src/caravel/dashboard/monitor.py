@@ -126,6 +126,7 @@ class ClusterMonitor:
             if previous := workers.get(report.id):  # Each shard counts the failures of its runs.
                 report.local_failure_count += previous.local_failure_count
                 report.local_failure_text = report.local_failure_text or previous.local_failure_text
+                report.speed = report.speed or previous.speed
             workers[report.id] = report
         self._events.record_workers(time.time(), workers.values(), disconnects)
         return sorted(

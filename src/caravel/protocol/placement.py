@@ -104,7 +104,6 @@ class Load(Message):
     reservations_s: list[float] = []
     age_s: float = 0.0  # Since the leader received the report.
     move_request: MoveRequest | None = None
-    link_rate: int = 0  # Bytes per second of its recent fetches, or 0 if it has had too few.
     # The next five are from the worker's `WorkerSpeed`.
     is_slow: bool = False
     cpu_factor: float = 1.0

@@ -8,6 +8,7 @@ from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
 from caravel.protocol.placement import Backlog, Load, RunSummary, TaskHandle, TaskProfile
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.shard_map import ShardMap
+from caravel.protocol.speeds import ProbeLink, SpeedReport, SpeedVerdict
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import (
     BlobReceipt,
@@ -165,6 +166,7 @@ UnloggedMessage = (
     | Heartbeat
     | Load
     | Delegate
+    | SpeedReport
     | RequestOffer
     | CollectInputs
     | HandOver
@@ -327,6 +329,8 @@ StoreToWorker = (
     | Offer
     | HandOver
     | WideJoinOpened
+    | SpeedVerdict
+    | ProbeLink
     | Redirect
     | MembershipVersion
     | ShardMap

@@ -18,6 +18,7 @@ from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
 from caravel.protocol.limits import MIB
 from caravel.protocol.shard_map import ShardMap
+from caravel.protocol.speeds import ProbeLink, SpeedVerdict
 from caravel.protocol.worker_messages import (
     CodeBlobs,
     CommandResult,
@@ -40,6 +41,7 @@ from caravel.worker.network import WorkerNetwork
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
 from caravel.worker.scheduling.scheduler import Scheduler
 from caravel.worker.scheduling.tasks import RUNNING
+from caravel.worker.speeds.meters import start_speed_reporter
 
 logger = logging.getLogger(__name__)
 
@@ -68,12 +70,13 @@ class WorkerNode:
             worker_id, settings.slots, settings.memory_limit, self._network, self._runner
         )
         self._scheduler.dispatcher.pool = settings.pool
+        self._speeds = start_speed_reporter(self._scheduler, self._network, self._runner.data_plane)
         self._registration: asyncio.Future[None] = self._loop.create_future()
         self._drain_request = asyncio.Event()
         self._adoptions: dict[tuple[WorkerId | None, RunId], asyncio.Task[None]] = {}
 
         self._runner.events = self._scheduler.dispatcher
-        self._network.on_store_connect = self._scheduler.handle_store_connect
+        self._network.on_store_connect = self._handle_store_connect
         self._network.on_store_message = self._handle_store_message
         self._network.on_fatal_error = self._handle_fatal_error
         serve_metrics(listener, self._collect_metrics)
@@ -107,6 +110,11 @@ class WorkerNode:
         self._loop.call_later(HEARTBEAT_INTERVAL_S, self._handle_tick)
         self._network.poll_links()
         self._scheduler.handle_tick()
+        self._speeds.handle_tick()
+
+    def _handle_store_connect(self, shard_index: int) -> None:
+        self._scheduler.handle_store_connect(shard_index)
+        self._speeds.handle_store_connect(shard_index)
 
     def _handle_store_message(self, shard_index: int, message: StoreToWorker) -> None:
         if type(message) is CommandResult:
@@ -136,6 +144,8 @@ class WorkerNode:
             self._handle_hand_over(message)
         elif type(message) is ReadRunningTasks:
             self._network.send_to_store(shard_index, self._report_running_tasks(message))
+        elif isinstance(message, SpeedVerdict | ProbeLink):
+            self._speeds.handle_message(message)
         elif type(message) is DrainRequest:
             self._drain_request.set()
         self._scheduler.handle_store_message(shard_index, message)
@@ -179,6 +189,7 @@ class WorkerNode:
             "worker_tasks_executed_total": dispatcher.executed_task_count,
             "worker_delegations_total": self._scheduler.placer.delegation_count,
             **self._runner.get_metrics(),
+            **self._speeds.get_metrics(),
         }
         unhealthy_reason = self._network.describe_disconnection()
         if self._runner.data_plane.store.spill.threads.is_hung:

@@ -12,8 +12,10 @@ const MAX_EVENT_ROW_COUNT = 30;
 const UNKNOWN = "unknown";
 const REPLICA_HEADERS =
   ["Replica", "Address", "State", "Uptime", "Restarts", "Term", "Applied index", "Active runs", "Problem"];
-const WORKER_HEADERS =
-  ["Worker", "Address", "State", "Uptime", "Restarts", "Pool", "Busy slots", "Queued tasks", "Memory", "Problem"];
+const WORKER_HEADERS = [
+  "Worker", "Address", "State", "Uptime", "Restarts", "Pool", "Busy slots", "Queued tasks", "Memory",
+  "CPU speed", "Downlink", "Uplink", "Problem",
+];
 const POOL_HEADERS = ["Pool", "Workers", "Busy slots", "Queued tasks"];
 const EVENT_HEADERS = ["Time", "Node", "Event", "Detail"];
 
@@ -105,9 +107,9 @@ function createPoolTable(workers) {
 }
 
 function createWorkerList(workers, searchText, now) {
-  // Failing workers come first, so that the row limit never hides one.
+  // Failing and slow workers come first, so that the row limit never hides one.
   const matches = workers.filter(({ name, id, pool }) => includesText(`${name} ${id} ${pool}`, searchText))
-    .sort((left, right) => right.local_failure_count - left.local_failure_count)
+    .sort((left, right) => right.local_failure_count - left.local_failure_count || isSlow(right) - isSlow(left))
     .slice(0, MAX_WORKER_ROW_COUNT);
   const rows = matches.map((worker) => createWorkerCells(worker, now));
   return [
@@ -116,18 +118,33 @@ function createWorkerList(workers, searchText, now) {
   ];
 }
 
+function isSlow({ speed }) {
+  return speed?.slow_resources.length > 0;
+}
+
+function formatSpeeds(speed) {
+  if (!speed) return [null, null, null];
+  const formatRate = (rate) => (rate ? `${formatCount(rate / 1e6)} MB/s` : null);
+  return [`${formatCount(100 * speed.cpu_speed)}%`, formatRate(speed.receive_rate), formatRate(speed.send_rate)];
+}
+
 function createWorkerCells(worker, now) {
   const failureCount = worker.local_failure_count;
-  const problem = `Failed ${formatCount(failureCount)} tasks that succeeded elsewhere`;
+  const problems = [
+    isSlow(worker) && `Slow ${worker.speed.slow_resources.join(" and ").replace("cpu", "CPU")}, so tasks avoid it`,
+    failureCount &&
+      `Failed ${formatCount(failureCount)} tasks that succeeded elsewhere (last: ${worker.local_failure_text})`,
+  ];
   return [
     worker.name,
     createElement("code", {}, worker.id.split("/")[0]),
-    createBadge(worker.is_draining ? "draining" : failureCount ? "failing" : "up"),
+    createBadge(worker.is_draining ? "draining" : failureCount ? "failing" : isSlow(worker) ? "slow" : "up"),
     ...formatLifetime(worker.lifetime, now),
     worker.pool,
     formatSlots([worker]),
     formatCount(worker.queued_task_count),
     `${formatCount(worker.memory_size / 2 ** 20)} MiB`,
-    failureCount ? `${problem} (last: ${worker.local_failure_text})` : null,
+    ...formatSpeeds(worker.speed),
+    problems.filter(Boolean).join(". "),
   ];
 }

@@ -13,6 +13,7 @@ from caravel.protocol.identifiers import BlobId, RunId, WorkerId, get_worker_hos
 from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT, MAX_SENT_CODE_BLOB_COUNT
 from caravel.protocol.placement import Backlog, Load
 from caravel.protocol.plan import Plan, TaskTemplate
+from caravel.protocol.speeds import WorkerSpeed
 from caravel.protocol.worker_messages import CodeBlobs, Heartbeat, Register, RequestHeartbeat
 from caravel.store.runs.record import RunRecord
 from caravel.transport.connection import Connection
@@ -22,9 +23,6 @@ logger = logging.getLogger(__name__)
 # A worker with tasks sends something more often, so samples leave it out after this silence.
 MAX_SAMPLED_SILENCE_TICK_COUNT = 13
 MIN_PROBED_SILENCE_TICK_COUNT = 3
-# A link is slow below this share of its group's median rate. See journal/slow-machines.md.
-SLOW_LINK_RATE_SHARE = 0.25
-MAX_SLOW_WORKER_SHARE = 0.1  # Bounds the capacity that a group leaves unused.
 
 
 def get_minor_version(python_version: str) -> str:
@@ -48,6 +46,7 @@ class WorkerSession:
     is_probed: bool = False  # It has not answered a `RequestHeartbeat`.
     local_failure_count: int = 0  # See `WorkerInfo`.
     local_failure_text: str | None = None
+    speed: WorkerSpeed | None = None  # Likewise.
     run_ids: set[RunId] = dataclasses.field(default_factory=set)  # Those that it may take part in.
     known_blob_ids: set[BlobId | None] = dataclasses.field(default_factory=set)
     # The tasks whose claims have no result yet: those that it delegated, and those sent to it.
@@ -67,16 +66,15 @@ class WorkerSession:
     def is_idle(self) -> bool:
         return self.load.is_idle()
 
-    def has_slow_link(self) -> bool:
-        return 0 < self.load.link_rate < self.group.min_link_rate
-
     def set_load(self, load: Load) -> None:
         self.load, self.load_at = load, time.monotonic()
         if self.incoming.slot_count:
             self._extend_load(self.incoming)
         self.group.spare_sessions.pop(self, None)
-        if self.is_available and load.has_spare_slots(1) and not self.has_slow_link():
-            self.group.spare_sessions[self] = None
+        self.group.slow_spare_sessions.pop(self, None)
+        if self.is_available and load.has_spare_slots(1):
+            group = self.group
+            (group.slow_spare_sessions if load.is_slow else group.spare_sessions)[self] = None
 
     def add_incoming_backlog(self, backlog: Backlog) -> None:
         if self.is_idle():  # It had no reason to send anything, unless it holds outputs.
@@ -88,6 +86,7 @@ class WorkerSession:
         self._extend_load(backlog)
         if not self.load.has_spare_slots(1):
             self.group.spare_sessions.pop(self, None)
+            self.group.slow_spare_sessions.pop(self, None)
 
     def remove_incoming_backlog(self, backlog: Backlog) -> None:
         self.incoming.slot_count -= backlog.slot_count
@@ -142,6 +141,7 @@ class WorkerSession:
             memory_limit=registration.memory_limit,
             local_failure_count=self.local_failure_count,
             local_failure_text=self.local_failure_text,
+            speed=self.speed,
         )
 
 
@@ -153,20 +153,13 @@ class WorkerGroup:
         self.slot_count = 0
         # Those whose last report has a spare slot, with the newest report last.
         self.spare_sessions = OrderedDict[WorkerSession, None]()
+        self.slow_spare_sessions: dict[WorkerSession, None] = {}  # They are not among those.
         # (slot_count, memory_limit) of every worker that has connected to this leader.
         self.known_capacities: set[tuple[int, int]] = set()
-        self.min_link_rate = 0.0  # A worker that reports a lower rate has a slow link.
-
-    def update_min_link_rate(self) -> None:
-        rates = sorted(filter(None, [session.load.link_rate for session in self.sessions]))
-        self.min_link_rate = 0.0
-        if max_slow_count := int(MAX_SLOW_WORKER_SHARE * len(rates)):
-            median_rate = rates[len(rates) // 2]
-            self.min_link_rate = min(SLOW_LINK_RATE_SHARE * median_rate, rates[max_slow_count])
 
     def sample_fast_sessions(self, count: int) -> list[WorkerSession]:
-        """Return a sample of `count` workers, less those with a slow link."""
-        return [session for session in self.sample_sessions(count) if not session.has_slow_link()]
+        """Return a sample of `count` workers, less the slow ones."""
+        return [session for session in self.sample_sessions(count) if not session.load.is_slow]
 
     def sample_sessions(self, count: int) -> list[WorkerSession]:
         sessions = self.sessions
@@ -195,13 +188,13 @@ class WorkerGroup:
         return list(itertools.islice(capable_sessions, count))
 
     def choose_session(self) -> WorkerSession:
-        """Of two random workers, prefer one without a slow link, then the more recently heard."""
+        """Of two random workers, prefer one that is not slow, then the more recently heard."""
         sessions = random.choices(self.sessions, k=2)
         sessions = [session for session in sessions if not session.is_probed] or (
             [item for item in self.sample_sessions(len(self.sessions)) if not item.is_probed][:2]
             or sessions
         )
-        return min(sessions, key=lambda item: (item.has_slow_link(), item.silent_tick_count))
+        return min(sessions, key=lambda item: (item.load.is_slow, item.silent_tick_count))
 
 
 class WorkerRegistry:
@@ -220,11 +213,6 @@ class WorkerRegistry:
         if (version := plan.python_version) is None and groups:
             return max(groups.values(), key=lambda group: group.slot_count)
         return groups.get(version or "") or WorkerGroup()
-
-    def update_min_link_rates(self) -> None:
-        for groups in self.groups.values():
-            for group in groups.values():
-                group.update_min_link_rate()
 
     def probe_hosts(self, worker_ids: Iterable[WorkerId]) -> None:
         """Probe the quiet workers on the hosts of `worker_ids`. An idle one owes no message."""
@@ -264,4 +252,5 @@ class WorkerRegistry:
             session.is_available = False
             session.group.sessions.remove(session)
             session.group.spare_sessions.pop(session, None)
+            session.group.slow_spare_sessions.pop(session, None)
             session.group.slot_count -= session.registration.slot_count

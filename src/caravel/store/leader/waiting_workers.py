@@ -15,6 +15,10 @@ from caravel.protocol.slot_times import estimate_slot_times
 from caravel.protocol.worker_messages import PeerLoads
 from caravel.store.leader.sessions import WorkerGroup, WorkerSession
 
+# Tasks that would wait longer may move to a slow worker, so a large batch uses all capacity. In a
+# short overload slow workers are the only idle ones, and would get the tasks that end a run.
+MAX_WAIT_FOR_FAST_WORKER_S = 5.0
+
 
 class WaitingWorkers:
     def __init__(self) -> None:
@@ -28,10 +32,12 @@ class WaitingWorkers:
     def handle_load(self, session: WorkerSession) -> None:
         was_waiting = self._sequence_numbers.pop(session, None) is not None
         heap = self._heaps[session.group]
-        if heap and session.is_available and not session.has_slow_link():
+        if heap and session.is_available and not session.load.is_slow:
             self._answer_first_request(heap, session)
         if request := session.load.move_request:
             peers = session.group.list_spare_sessions(LOAD_SAMPLE_SIZE)
+            if request.max_wait_s > MAX_WAIT_FOR_FAST_WORKER_S:
+                peers += itertools.islice(session.group.slow_spare_sessions, LOAD_SAMPLE_SIZE)
             if not was_waiting:  # Later reports of these peers are compared as they arrive.
                 peers += session.group.sample_fast_sessions(LOAD_SAMPLE_SIZE)
             if not self._send_peers(session, request, peers):

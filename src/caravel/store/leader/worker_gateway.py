@@ -11,6 +11,7 @@ from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import Load, TaskHandle
 from caravel.protocol.plan import Plan
+from caravel.protocol.speeds import SpeedReport
 from caravel.protocol.tasks import TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import (
     CollectInputs,
@@ -49,6 +50,7 @@ from caravel.store.leader.silence_limit import (
     LATE_TICK_COUNT,
     SilenceLimit,
 )
+from caravel.store.leader.speed_comparison import SpeedComparison
 from caravel.store.leader.stalls import check_returned_needs
 from caravel.store.leader.waiting_workers import WaitingWorkers
 from caravel.store.leader.worker_reports import WorkerReports
@@ -71,7 +73,6 @@ MAX_RETURN_TICK_COUNT = 100
 PEER_RETURN_TICK_COUNT = 120  # A draining worker waits this long for a suspected peer.
 # On an overloaded shard, the claim of an offer is probably among the queued commands.
 OVERLOAD_OFFER_DELAY_S = 4.0
-LINK_COMPARISON_TICK_COUNT = 10
 
 
 def _is_in_wide_stage(spec: TaskSpec) -> bool:
@@ -99,6 +100,7 @@ class WorkerGateway:
         self._exited_ids: set[WorkerId] = set()  # Until their release is proposed.
         self.running_tasks = RunningTaskReader(self.registry)
         self.reports = WorkerReports(self.registry)
+        self.speeds = SpeedComparison()
         self.suspicion_count = 0
         self.describe_excess: Callable[[RunId, Plan], str | None] = lambda run_id, plan: None
         self.on_activity: Callable[[], None] = lambda: None
@@ -231,8 +233,7 @@ class WorkerGateway:
         if self._paused_sessions:
             self._resume_sessions()
         self._close_silent_connections()
-        if self._tick_count % LINK_COMPARISON_TICK_COUNT == 0:
-            self.registry.update_min_link_rates()
+        self.speeds.handle_tick(self._tick_count)
         if self._tick_count > self._last_return_tick:
             self.registry.previous_worker_count = 0
             self._release_absent_workers()
@@ -331,6 +332,8 @@ class WorkerGateway:
                 # A reply before its release would confirm tasks that the worker is about to lose.
                 if worker_id not in self._releasing_ids:
                     self._answer_heartbeat(session)
+            case SpeedReport():
+                self.speeds.handle_report(session, message)
             case Delegate():
                 self._relay.relay_delegations(session, message)
             case RequestOffer():
@@ -339,7 +342,7 @@ class WorkerGateway:
                 self.send_messages([(message.recipient, message)])
             case CollectInputs():
                 hints = self.hints.get_run_hints(message.run_id)
-                if hints and not session.has_slow_link():
+                if hints and not session.load.is_slow:
                     self.send_messages(hints.joins.add_collector(message.task_index, worker_id))
             case RequestPin():
                 grant_pin(self._batcher, session.connection, message)

@@ -1,7 +1,6 @@
 """Estimates the rate and the latency of a link from its transfers."""
 
 from collections import deque
-from collections.abc import Collection
 
 from caravel.protocol.limits import MIB
 
@@ -13,13 +12,31 @@ _SAMPLE_INTERVAL_S = 0.2
 _MIN_SAMPLE_SIZE = 1 * MIB
 # Busy sources make most samples worse than the link, and bursts make a few better.
 _QUANTILE = 0.2
-# A worker with a slow link gets no tasks, and so no samples. It is tried again once they expire.
-RECENT_SAMPLE_AGE_S = 30.0
-MIN_RECENT_SAMPLE_COUNT = 4
+_PEAK_INTERVAL_S = 0.1
+_PEAK_INTERVAL_COUNT = 6
 
 
-def _estimate_rate(rates: Collection[float]) -> float:
-    return sorted(rates, reverse=True)[int(_QUANTILE * len(rates))]
+class PeakRate:
+    """The best rate of the last second or so of transfers, which other peers may have limited."""
+
+    def __init__(self) -> None:
+        self.rate = 0  # Bytes per second, or 0 until it is measured.
+        self._rates: deque[int] = deque(maxlen=_PEAK_INTERVAL_COUNT)
+        self._size, self._duration_s = 0, 0.0
+
+    def add_sample(self, size: int, duration_s: float) -> None:
+        self._size += size
+        self._duration_s += duration_s
+        if self._duration_s >= _PEAK_INTERVAL_S:
+            self._add_rate(int(self._size / self._duration_s))
+
+    def reset_rate(self, rate: int) -> None:
+        self._rates.clear()
+        self._add_rate(rate)
+
+    def _add_rate(self, rate: int) -> None:
+        self._rates.append(rate)
+        self.rate, self._size, self._duration_s = max(self._rates), 0, 0.0
 
 
 class LinkMeter:
@@ -27,9 +44,8 @@ class LinkMeter:
         self.rate = INITIAL_LINK_RATE  # Bytes per second.
         self.latency_s = 0.0  # The median time from a request to the start of its answer.
         self.delivered_size = 0
+        self.peak = PeakRate()
         self._rates: deque[float] = deque(maxlen=_SAMPLE_COUNT)
-        self._sample_times: deque[float] = deque(maxlen=_SAMPLE_COUNT)  # Of `_rates`.
-        self._recent_rate, self._recent_rate_expiry_time = 0, 0.0
         self._latencies_s: deque[float] = deque(maxlen=_SAMPLE_COUNT)
         self._sample_start: tuple[float, int] | None = None
 
@@ -39,10 +55,6 @@ class LinkMeter:
 
     def has_rate_sample(self) -> bool:
         return bool(self._rates)
-
-    def get_recent_rate(self, now: float) -> int:
-        """Return the rate of the recent samples, or 0 once too few of them are recent."""
-        return self._recent_rate if now < self._recent_rate_expiry_time else 0
 
     def discard_sample(self) -> None:
         self._sample_start = None
@@ -56,15 +68,7 @@ class LinkMeter:
             if is_busy and (duration_s < interval_s or size < _MIN_SAMPLE_SIZE):
                 return
             if size >= _MIN_SAMPLE_SIZE and duration_s > 0:
-                self._add_rate_sample(now, size / duration_s)
+                self._rates.append(size / duration_s)
+                self.rate = sorted(self._rates, reverse=True)[int(_QUANTILE * len(self._rates))]
+                self.peak.add_sample(size, duration_s)
         self._sample_start = (now, self.delivered_size) if is_busy else None
-
-    def _add_rate_sample(self, now: float, rate: float) -> None:
-        self._rates.append(rate)
-        self._sample_times.append(now)
-        self.rate = _estimate_rate(self._rates)
-        recent_count = sum([now - time < RECENT_SAMPLE_AGE_S for time in self._sample_times])
-        if recent_count >= MIN_RECENT_SAMPLE_COUNT:
-            self._recent_rate = int(_estimate_rate(list(self._rates)[-recent_count:]))
-            sampled_at = self._sample_times[-MIN_RECENT_SAMPLE_COUNT]
-            self._recent_rate_expiry_time = sampled_at + RECENT_SAMPLE_AGE_S

@@ -218,9 +218,6 @@ class TaskRunner:
     def get_link_rate(self) -> float:
         return self.data_plane.fetcher.direct_meter.rate
 
-    def get_recent_link_rate(self, now: float) -> int:
-        return self.data_plane.fetcher.direct_meter.get_recent_rate(now)
-
     def get_metrics(self) -> dict[str, float]:
         return {
             **self._pool.get_metrics(),

@@ -143,7 +143,6 @@ class LoadReporter:
     def _send_report(self, shard_index: int, load: Load) -> None:
         now = self._report_times[shard_index] = self._host.get_time()
         self._reported_counts[shard_index] = self._count_spare_slots()
-        load.link_rate = self._runner.get_recent_link_rate(now)
         if request := load.move_request:
             self._move_requests[shard_index] = request.urgency_key, now + request.max_wait_s
         else:

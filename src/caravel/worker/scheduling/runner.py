@@ -116,6 +116,3 @@ class Runner(Protocol):
 
     def get_link_rate(self) -> float:
         """Return the bytes per second at which this worker receives."""
-
-    def get_recent_link_rate(self, now: float) -> int:
-        """Return that rate from recent transfers alone, or 0 if there were too few."""

@@ -1,0 +1,117 @@
+"""Measures the share of a core per slot that this worker's tasks can get.
+
+No term depends on the tasks, so an idle worker is comparable with a busy one.
+"""
+
+import contextlib
+import operator
+import os
+import statistics
+from collections import deque
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+from caravel.configuration.machine_capacity import get_cpu_quota
+from caravel.executor.process_status import CLOCK_TICK_S
+from caravel.worker.data.clock import Clock
+
+SAMPLE_COUNT = 3  # The median ignores one pause, however long.
+# An idle machine has no steal time. So a worker that is slow because of it spins this long in each
+# sample, until it has recovered.
+PROBE_DURATION_S = 0.1
+MIN_PROBED_STEAL_SHARE = 0.1
+# Neighbors fill the cores of an idle worker, but cannot keep them all from its tasks.
+MIN_FREE_CORE_SHARE = 0.3
+
+
+class CoreTimes(NamedTuple):
+    """The first columns of /proc/stat, in clock ticks. See proc_stat(5)."""
+
+    user: int = 0
+    nice: int = 0
+    system: int = 0
+    idle: int = 0
+    iowait: int = 0
+    irq: int = 0
+    softirq: int = 0
+    steal: int = 0
+
+    def count_busy_ticks(self) -> int:
+        return self.user + self.nice + self.system + self.irq + self.softirq
+
+    def compute_steal_share(self) -> float:
+        """Return the share of the requested time that the hypervisor has withheld."""
+        requested_count = self.count_busy_ticks() + self.steal
+        return self.steal / max(requested_count, PROBE_DURATION_S / CLOCK_TICK_S)
+
+    def compute_neighbor_share(self) -> float:
+        """Return the share of the cores that processes of a higher priority have used.
+
+        Workers and executors have a positive niceness, so their time is in `nice`, not `user`. The
+        kernel's time is divided in the same ratio.
+        """
+        neighbor_count = self.count_busy_ticks() * self.user / max(self.user + self.nice, 1)
+        return neighbor_count / max(sum(self) - self.steal, 1)
+
+
+def read_core_times(root: Path, cores: set[int]) -> CoreTimes:
+    rows = []
+    with open(root / "proc/stat", "rb") as file:
+        total_row = file.readline()
+        if len(cores) == os.cpu_count():
+            rows.append(total_row)
+        else:
+            while (row := file.readline()).startswith(b"cpu"):
+                if int(row[3 : row.index(b" ")]) in cores:
+                    rows.append(row)
+    columns = zip(*[row.split()[1 : 1 + len(CoreTimes._fields)] for row in rows], strict=True)
+    return CoreTimes(*[sum(map(int, column)) for column in columns])
+
+
+class CpuMeter:
+    """Implements `CpuSampler`."""
+
+    def __init__(
+        self,
+        clock: Clock,
+        slot_count: int,
+        take_stalled_share: Callable[[], float],
+        root: Path = Path("/"),
+    ) -> None:
+        self._clock = clock
+        self._slot_count = slot_count
+        self._take_stalled_share = take_stalled_share
+        self._root = root
+        self._cores: set[int] = set()  # Of `_times`.
+        self._times = CoreTimes()
+        self._speeds = deque([1.0] * SAMPLE_COUNT, maxlen=SAMPLE_COUNT)
+        self._steal_shares = deque([0.0], maxlen=SAMPLE_COUNT)
+        self._probe_end_time = 0.0
+
+    def measure_speed(self, is_slow: bool) -> float:
+        with contextlib.suppress(OSError):  # For example, no file descriptor is free.
+            self._add_sample()
+        if is_slow and max(self._steal_shares) > MIN_PROBED_STEAL_SHARE:
+            self._probe_end_time = self._clock.get_time() + PROBE_DURATION_S
+            self._spin_event_loop()
+        return statistics.median(self._speeds)
+
+    def _add_sample(self) -> None:
+        cores = os.sched_getaffinity(0)
+        times, interval_times = read_core_times(self._root, cores), CoreTimes()
+        if cores == self._cores:  # `iowait` can decrease.
+            interval_times = CoreTimes(*[max(x, 0) for x in map(operator.sub, times, self._times)])
+        self._cores, self._times = cores, times
+        needed_count = min(self._slot_count, len(cores))
+        free_count = len(cores) * (1 - interval_times.compute_neighbor_share())
+        free_share = max(free_count / needed_count, MIN_FREE_CORE_SHARE)
+        core_share = min(free_share, get_cpu_quota(self._root) / needed_count, 1.0)
+        self._steal_shares.append(interval_times.compute_steal_share())
+        # Steal time also makes timers late, so the two shares overlap.
+        lost_share = max(self._steal_shares[-1], self._take_stalled_share())
+        self._speeds.append(core_share * (1 - lost_share))
+
+    def _spin_event_loop(self) -> None:
+        if self._clock.get_time() < self._probe_end_time:
+            self._clock.call_later(0, self._spin_event_loop)

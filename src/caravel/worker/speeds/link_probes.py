@@ -1,0 +1,142 @@
+"""Measures one direction of this worker's link by filling it, with several peers at once.
+
+So no single peer limits the rate. The network interface's counters include all other traffic of
+the machine, so a busy link is not slow.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+import psutil
+
+from caravel.protocol.identifiers import WorkerId, get_worker_address
+from caravel.protocol.limits import KIB
+from caravel.protocol.speeds import MIN_PROBE_PEER_COUNT, LinkDirection
+from caravel.transport.bulk_endpoint import BulkEndpoint
+from caravel.transport.bulk_stream import BulkHandler, BulkStream
+
+CONNECT_TIMEOUT_S = 2.0
+RAMP_UP_S = 0.05  # For TCP's slow start, and for the burst that a traffic shaper allows.
+MEASUREMENT_S = 0.15
+MAX_STREAM_AGE_S = CONNECT_TIMEOUT_S + 1.0  # A peer does not rely on the prober's close.
+_BODY = bytes(256 * KIB)
+# The first header of a probe's stream. That of a fetch's stream is a MessagePack array.
+_FIRST_HEADERS: dict[LinkDirection, bytes] = {"downlink": b"send", "uplink": b"receive"}
+
+
+def _read_interface_sizes(direction: LinkDirection) -> dict[str, int]:
+    return {
+        name: counters.bytes_recv if direction == "downlink" else counters.bytes_sent
+        for name, counters in psutil.net_io_counters(pernic=True, nowrap=False).items()
+        if name != "lo"
+    }
+
+
+class _ProbeEnd:
+    """Implements `BulkHandler`. One end of a stream sends zeros, and the other discards them."""
+
+    stream: BulkStream
+
+    def __init__(self, is_sending: bool, on_header: Callable[[], None] = lambda: None) -> None:
+        self._is_sending = is_sending
+        self._on_header = on_header
+        self._has_header = False
+        self._transferred_size = 0
+        self._target = memoryview(bytearray(0 if is_sending else len(_BODY)))
+
+    def get_delivered_size(self) -> int:
+        return self._transferred_size - (self.stream.get_queued_size() if self._is_sending else 0)
+
+    def handle_header(self, header: bytes, body_size: int) -> None:
+        if body_size > len(self._target):
+            raise ValueError(f"{body_size=} of a link probe exceeds {len(self._target)}")
+        if not self._has_header:
+            self._has_header = True
+            self._on_header()
+            self.handle_unblocked()
+
+    def get_body_target(self, size: int) -> memoryview:
+        return self._target[:size]
+
+    def handle_body_data(self, data: memoryview) -> None:
+        self._transferred_size += len(data)
+
+    def handle_unblocked(self) -> None:
+        if self._is_sending and not (self.stream.is_blocked or self.stream.is_closed):
+            self.stream.send_frame(b"", _BODY)
+            self._transferred_size += len(_BODY)
+            if not self.stream.is_blocked:
+                asyncio.get_running_loop().call_soon(self.handle_unblocked)
+
+    def handle_close(self, error: Exception) -> None:
+        """The other streams of the probe continue."""
+
+
+class _StreamRouter(_ProbeEnd):
+    """Replaces itself, by an accepted stream's first header, with the handler of that stream."""
+
+    def __init__(self, stream: BulkStream, create_fetch_handler: Callable[[], BulkHandler]) -> None:
+        self.stream = stream
+        self._create_fetch_handler = create_fetch_handler
+
+    def handle_header(self, header: bytes, body_size: int) -> None:
+        stream = self.stream
+        if header in _FIRST_HEADERS.values():
+            end = stream.handler = _ProbeEnd(is_sending=header == _FIRST_HEADERS["downlink"])
+            end.stream = stream
+            stream.send_frame(b"")
+            asyncio.get_running_loop().call_later(MAX_STREAM_AGE_S, stream.close)
+        else:
+            stream.handler = self._create_fetch_handler()
+        stream.handler.handle_header(header, body_size)
+
+
+class LinkProbes:
+    """Implements `LinkProber`, and answers peers' probes. `endpoint` must have its handler."""
+
+    def __init__(self, endpoint: BulkEndpoint) -> None:
+        self._endpoint = endpoint
+        self._task: asyncio.Task[None] | None = None
+        create_handler = endpoint.create_handler
+        endpoint.create_handler = lambda stream, peer_id: _StreamRouter(
+            stream, lambda: create_handler(stream, peer_id)
+        )
+
+    def probe_link(
+        self, direction: LinkDirection, peer_ids: list[WorkerId], on_rate: Callable[[int], None]
+    ) -> None:
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._run_probe(direction, peer_ids, on_rate))
+
+    async def _run_probe(
+        self, direction: LinkDirection, peer_ids: list[WorkerId], on_rate: Callable[[int], None]
+    ) -> None:
+        answers = asyncio.Semaphore(0)
+        ends = [_ProbeEnd(direction == "uplink", answers.release) for _ in peer_ids]
+        for end, peer_id in zip(ends, peer_ids, strict=True):
+            address, header = get_worker_address(peer_id), _FIRST_HEADERS[direction]
+            end.stream = self._endpoint.open_stream(address, peer_id, header, end)
+
+        def read_sizes() -> dict[str, int]:
+            """Some drivers update their counters rarely, so the streams are counted too."""
+            stream_size = sum([end.get_delivered_size() for end in ends])
+            return {"": stream_size, **_read_interface_sizes(direction)}
+
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                for _ in range(MIN_PROBE_PEER_COUNT):
+                    await answers.acquire()
+            await asyncio.sleep(RAMP_UP_S)
+            start_time, start_sizes = time.monotonic(), read_sizes()
+            await asyncio.sleep(MEASUREMENT_S)
+            size = max([size - start_sizes.get(name, size) for name, size in read_sizes().items()])
+            rate = size / (time.monotonic() - start_time)
+            is_valid = sum([not end.stream.is_closed for end in ends]) >= MIN_PROBE_PEER_COUNT
+        except OSError:  # Including the timeout. The leader asks again.
+            is_valid = False
+        finally:
+            for end in ends:
+                end.stream.close()
+        if is_valid:
+            on_rate(max(int(rate), 1))
