@@ -11,33 +11,40 @@ Both are sized for 32 cores and 128 GB. Caldera's whole peak needs `benchmarks.s
 
 import argparse
 import contextlib
-import json
 import random
+import re
 import sys
 import threading
 import time
 from collections import Counter
-from pathlib import Path
 from typing import Any
 
 from benchmarks.engines import add_engine_arguments, load_engine
 from benchmarks.engines.caravel_clusters import FAULT_NAMES
-from benchmarks.harness.ideal import simulate_ideal_latencies
-from benchmarks.harness.links import LinkMeter, summarize_links
-from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, submit_arrivals, warm_up_cluster
-from benchmarks.harness.mix_report import (
-    RAMP_UP_S,
-    compute_sustained_rate,
-    print_figures,
-    summarize_counters,
-    summarize_faults,
-    summarize_outcomes,
+from benchmarks.harness.hosts import get_address
+from benchmarks.harness.load import (
+    BUILD_LEAD_S,
+    ClientPool,
+    collect_outcomes,
+    compute_expected_checksums,
+    sleep_until,
+    submit_arrivals,
+    warm_up_cluster,
 )
+from benchmarks.harness.machines import Machine, MachineMeter
+from benchmarks.harness.measurement import Measurement, References
+from benchmarks.harness.mix_report import print_figures, summarize_measurement
 from benchmarks.harness.resources import CpuMeter, read_used_memory_gb
-from benchmarks.harness.slot_usage import compute_busy_fraction
+from benchmarks.harness.table_figures import compute_table_figures
+from benchmarks.time_table import format_table
 from benchmarks.touch_memory import touch_memory
 from benchmarks.workloads.mixes import MIXES
-from benchmarks.workloads.options import add_mix_arguments, prepare_arrivals, split_arrivals
+from benchmarks.workloads.options import (
+    add_mix_arguments,
+    list_fault_offsets_s,
+    prepare_arrivals,
+    split_arrivals,
+)
 
 
 def parse_options() -> argparse.Namespace:
@@ -46,33 +53,43 @@ def parse_options() -> argparse.Namespace:
     add_mix_arguments(parser)
     parser.set_defaults(rate=7500)
     parser.add_argument("--fault", choices=["none", *FAULT_NAMES], default="kill-worker")
-    parser.add_argument("--fault-interval", type=float, default=10, help="seconds")
-    parser.add_argument(
-        "--touch-memory", type=int, help="GiB to write and free before the arrivals"
-    )
-    parser.add_argument("--outcomes", type=Path, help="write each run's outcome to this JSON file")
+    parser.add_argument("--table", action="store_true", help="also print the table as Markdown")
     options = parser.parse_args()
     if options.engine != "caravel" or options.cluster:
         options.fault = "none"
     return options
 
 
-def run_mix(options: argparse.Namespace) -> dict[str, Any]:
-    memory_samples_gb = [read_used_memory_gb()]
-    fault_times: list[float] = []
-    is_finished = threading.Event()
+def list_machines(
+    options: argparse.Namespace, meter: MachineMeter, cpu_meter: CpuMeter
+) -> list[Machine]:
+    """Return this machine, and each network namespace of `create_hosts`."""
+    machines = [Machine("machine", "localhost", meter.series, cpu_s=cpu_meter.totals_s)]
+    for interface, series in meter.link_series.items() if options.link_mbit else ():
+        if match := re.fullmatch(r"(server|worker)(\d+)", interface):
+            role = "worker" if match[1] == "worker" else "store"
+            # The interface is the bridge's end of the link.
+            series |= {
+                "sent_bytes": series["received_bytes"],
+                "received_bytes": series["sent_bytes"],
+            }
+            machines.append(
+                Machine(role, get_address(int(match[2])), series, options.link_mbit / 8)
+            )
+    return machines
 
-    def sample_memory() -> None:
-        while not is_finished.wait(1.0):
-            memory_samples_gb.append(read_used_memory_gb())
+
+def run_mix(options: argparse.Namespace) -> tuple[dict[str, Any], Measurement]:
+    """Return the figures that only one machine has, and the measurement."""
+    initial_memory_gb, launch_time = read_used_memory_gb(), time.time()
+    fault_times: list[float] = []
 
     def inject_faults() -> None:
         generator = random.Random(options.seed)
-        while (offset_s := (len(fault_times) + 0.5) * options.fault_interval) < options.duration:
-            time.sleep(max(start_time + offset_s - time.time(), 0))
+        for offset_s in list_fault_offsets_s(options) if options.fault != "none" else ():
+            sleep_until(start_time + offset_s)
             fault_times.append(cluster.inject_fault(options.fault, generator))
 
-    launch_time = time.time()
     with contextlib.ExitStack() as resources:
         cluster = load_engine(options.engine).start_cluster(options)
         resources.callback(cluster.close)
@@ -90,62 +107,43 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
         cpu_meter = CpuMeter(cluster.list_process_roles() | client_roles)
         start_time = time.time() + BUILD_LEAD_S
         clients.send_to_all(start_time)
-        targets = [sample_memory] if options.fault == "none" else [sample_memory, inject_faults]
-        threads = [threading.Thread(target=target, daemon=True) for target in targets]
-        for thread in threads:
-            thread.start()
-        time.sleep(max(start_time - time.time(), 0))
-        with LinkMeter() as link_meter:
+        fault_thread = threading.Thread(target=inject_faults, daemon=True)
+        fault_thread.start()
+        sleep_until(start_time)
+        with MachineMeter() as meter:
             clients.receive_from_all()
         cpu_meter.stop(cluster.list_process_roles() | client_roles)
-        is_finished.set()
-        for thread in threads:
-            thread.join()
-        report["counters"] = Counter(cluster.read_counters()) - initial_counters
-        clients.send_to_all("check")
-        slot_count = options.workers * options.slots
-        ideal_latencies_s = simulate_ideal_latencies(arrivals, slot_count)
-        outcomes = [outcome for share in clients.receive_from_all() for outcome in share]
+        fault_thread.join()
+        counters = Counter(cluster.read_counters()) - initial_counters
+        with compute_expected_checksums(arrivals) as expected_checksums:
+            outcomes = collect_outcomes(clients, expected_checksums)
 
-    outcomes.sort(key=lambda outcome: outcome.arrival_s)
-    if options.outcomes:
-        options.outcomes.write_text(json.dumps([vars(outcome) for outcome in outcomes]))
-    task_count = sum(outcome.task_count for outcome in outcomes)
-    report |= summarize_counters(report["counters"], task_count)
-    report["offered_tasks_per_s"] = round(task_count / options.duration)
-    if rate := compute_sustained_rate(outcomes, start_time, start_time + options.duration):
-        report["sustained_tasks_per_s"] = rate
-        report["sustained_busy_slot_fraction"] = compute_busy_fraction(
-            [outcome.details for outcome in outcomes],
-            slot_count,
-            start_time + RAMP_UP_S,
-            start_time + options.duration,
-        )
-    if fault_times:
-        report |= summarize_faults(outcomes, ideal_latencies_s, start_time, fault_times)
-    report |= summarize_outcomes(outcomes, ideal_latencies_s, slot_count)
-    edge_size = sum(outcome.details.get("edge_size", 0) for outcome in outcomes)
-    if edge_size and report["counters"] and not report["errors"]:
-        transferred_size = report["counters"].get("received_bytes", 0)
-        report["untransferred_edge_fraction"] = round(1 - transferred_size / edge_size, 3)
-    if options.link_mbit:
-        for role in "worker", "server":
-            links = [link for name, link in link_meter.links.items() if name.startswith(role)]
-            report[f"{role}_links"] = summarize_links(
-                links, options.link_mbit / 8, options.duration, task_count
-            )
-    report["peak_memory_gb"] = round(max(memory_samples_gb) - memory_samples_gb[0], 1)
-    report["memory_gb_every_10_s"] = [
-        round(sample_gb - memory_samples_gb[0], 1) for sample_gb in memory_samples_gb[1::10]
-    ]
-    report["cpu_us_per_task"] = cpu_meter.compute_microseconds_per_task(task_count)
-    return report
+    link_mb_per_s = options.link_mbit and options.link_mbit / 8
+    memory_samples_gb = [round(value - initial_memory_gb, 1) for value in meter.series["memory_gb"]]
+    report["peak_memory_gb"] = max(memory_samples_gb)
+    report["memory_gb_every_10_s"] = memory_samples_gb[::10]
+    return report, Measurement(
+        options=vars(options),
+        start_time=start_time,
+        outcomes=outcomes,
+        references=References.compute(options, arrivals, link_mb_per_s),
+        machines=list_machines(options, meter, cpu_meter),
+        counters=counters,
+        fault_times=fault_times,
+        link_mb_per_s=link_mb_per_s,
+    )
 
 
 def main() -> None:
-    report = run_mix(parse_options())
-    print_figures(report)
-    sys.exit("wrong result" in report["errors"])
+    options = parse_options()
+    report, measurement = run_mix(options)
+    if options.record:
+        measurement.save(options.record)
+    figures = compute_table_figures(measurement)
+    print_figures({"table": figures} | report | summarize_measurement(measurement))
+    if options.table:
+        print(format_table({options.engine: figures}))
+    sys.exit("wrong result" in figures["errors"])
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from types import ModuleType
 from typing import Any, NamedTuple, Protocol
 
-from benchmarks.workloads.workflow import Graph
+from benchmarks.workloads.workflow import Graph, Workflow
 
 ENGINE_NAMES = "caravel", "dask", "dask-fused", "ray", "ray-actors"
 
@@ -40,7 +40,7 @@ class EngineClient(Protocol):
     def describe_unfinished_run(self, run_id: str) -> dict[str, Any]:
         return {}
 
-    def describe_run(self, run_id: str | None) -> dict[str, Any]:
+    def describe_run(self, run_id: str | None, workflow: Workflow) -> dict[str, Any]:
         return {}
 
     def explain_run(self, run_id: str | None) -> dict[str, Any]:

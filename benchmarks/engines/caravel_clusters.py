@@ -53,8 +53,15 @@ class RunningCluster(EngineCluster):
     def __init__(self, cluster_file: str) -> None:
         self.address = cluster_file
 
-    def list_workers(self) -> list[WorkerInfo]:
-        return call_shard(load_cluster_config(self.address), 0, ListWorkers(), list[WorkerInfo])
+    def list_workers(self, shard_index: int = 0) -> list[WorkerInfo]:
+        config = load_cluster_config(self.address)
+        return call_shard(config, shard_index, ListWorkers(), list[WorkerInfo])
+
+    def count_workers(self, shard_index: int = 0) -> int:
+        try:
+            return len(self.list_workers(shard_index))
+        except caravel.ClusterUnavailableError:  # The replicas compete with the workers' starts.
+            return 0
 
     def read_counters(self) -> dict[str, float]:
         """Sum the metrics of all nodes. A restarted node has lost its earlier counts.
@@ -182,14 +189,8 @@ class CappedCluster(SingleMachineCluster):
             host.start_module("caravel", "worker", f"--name=worker-{index}", *worker_arguments)
             for index, host in enumerate(hosts[options.store_hosts :])
         ]
-        if not poll_until(lambda: self._count_workers() >= options.workers, START_TIMEOUT_S, 0.2):
+        if not poll_until(lambda: self.count_workers() >= options.workers, START_TIMEOUT_S, 0.2):
             raise TimeoutError(f"the workers did not register within timeout_s={START_TIMEOUT_S}")
-
-    def _count_workers(self) -> int:
-        try:
-            return len(self.list_workers())
-        except caravel.ClusterUnavailableError:  # The replicas compete with the workers' starts.
-            return 0
 
     def list_process_roles(self) -> dict[int, str]:
         return list_node_processes([supervisor.pid for supervisor in self._supervisors])

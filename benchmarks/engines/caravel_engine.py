@@ -9,7 +9,8 @@ import caravel
 from benchmarks.engines import EngineClient, Submission
 from benchmarks.engines.caravel_clusters import CappedCluster, LoopbackCluster, RunningCluster
 from benchmarks.harness.slot_usage import count_overlaps
-from benchmarks.workloads.workflow import Graph
+from benchmarks.harness.task_table import TaskTable
+from benchmarks.workloads.workflow import Graph, Workflow
 from caravel.client.critical_path import PathSegment, find_critical_path
 from caravel.protocol.client_messages import TaskInfo
 from caravel.protocol.identifiers import get_worker_host
@@ -59,7 +60,7 @@ class Client(EngineClient):
         intervals = [(task.started_at, task.finished_at) for task in tasks if task.finished_at]
         return {"running_tasks": count_overlaps(intervals)} if intervals else {}
 
-    def describe_run(self, run_id: str | None) -> dict[str, Any]:
+    def describe_run(self, run_id: str | None, workflow: Workflow) -> dict[str, Any]:
         run = self._client.get_run(run_id)
         tasks = run.list_tasks()
         edges = [(tasks[index], task) for task in tasks for index in task.inputs]
@@ -78,10 +79,12 @@ class Client(EngineClient):
             )
 
         read_indices = {source.index for source, _ in edges}
-        path = find_critical_path(run.get_info(), tasks)
+        info = run.get_info()
+        path = find_critical_path(info, tasks)
         remote_reads = {(a.index, b.worker) for a, b in edges if a.worker != b.worker}
         successors = [task for task in tasks if task.inputs]
         return {
+            "tasks": TaskTable.from_tasks(tasks, path, info.submitted_at, workflow),
             "remote_read_size": sum(tasks[index].size for index, _ in remote_reads),
             "successor_count": len(successors),
             "kept_successor_count": sum(

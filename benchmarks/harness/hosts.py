@@ -59,6 +59,10 @@ def require_isolated_network() -> None:
         sys.exit(f"run this command through benchmarks/isolated; found {interfaces=}")
 
 
+def get_address(host_index: int) -> str:
+    return f"192.168.{1 + host_index // 250}.{1 + host_index % 250}"
+
+
 def create_hosts(
     server_count: int,
     worker_count: int,
@@ -83,7 +87,7 @@ def create_hosts(
     slow_workers_by_index = dict(enumerate(slow_workers, server_count))
     hosts = []
     for index, role in enumerate(["server"] * server_count + ["worker"] * worker_count):
-        address, name = f"192.168.{1 + index // 250}.{1 + index % 250}", f"{role}{index}"
+        address, name = get_address(index), f"{role}{index}"
         uplink_mbit, downlink_mbit, cpu_slowdown = slow_workers_by_index.get(index, SlowWorker())
         hosts.append(Host(address, name, cpu_slowdown))
         script += f"""

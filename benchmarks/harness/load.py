@@ -7,15 +7,18 @@ import gc
 import importlib
 import math
 import multiprocessing
+import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
 from typing import Any
 
-from benchmarks.engines import EngineClient, load_engine
+from benchmarks.engines import EngineClient, Submission, load_engine
+from benchmarks.harness.task_table import TaskTable
 from benchmarks.workloads.arrivals import Arrival
+from benchmarks.workloads.mixes import MIXES
 from benchmarks.workloads.shapes import list_sinks
 from benchmarks.workloads.workflow import Graph, Workflow
 
@@ -23,6 +26,7 @@ SLOWEST_RUN_COUNT = 5
 BUILD_LEAD_S = 1.0
 CLIENT_GC_THRESHOLD = 100_000
 WARM_UP_TASK_DURATION_S = 1.0
+MAX_CHECKSUM_PROCESS_COUNT = 16
 
 
 @dataclass
@@ -38,6 +42,12 @@ class RunOutcome:
     work_s: float = 0.0
     critical_path_s: float = 0.0
     details: dict[str, Any] = field(default_factory=dict)
+    tasks: TaskTable | None = None  # Of a completed run, if the engine records them.
+
+    def set_workflow(self, workflow: Workflow) -> None:
+        self.task_count = len(workflow.shape)
+        self.work_s = sum(workflow.durations_s)
+        self.critical_path_s = workflow.compute_critical_path_s()
 
     def compute_lower_bound_s(self, slot_count: int) -> float:
         return max(self.critical_path_s, self.work_s / slot_count)
@@ -69,14 +79,17 @@ class ClientPool:
         return [connection.recv() for connection in self._connections]
 
 
+def sleep_until(wall_time: float) -> None:
+    time.sleep(max(wall_time - time.time(), 0))
+
+
 def connect_client(options: argparse.Namespace, address: str) -> EngineClient:
     gc.set_threshold(CLIENT_GC_THRESHOLD)
     return load_engine(options.engine).Client(options, address)
 
 
-def warm_up_cluster(options: argparse.Namespace, address: str, arrival: Arrival) -> None:
-    """Run a task on every slot, so that each worker has imported the libraries of `arrival`."""
-    task_count = options.workers * options.slots
+def submit_warm_up(client: EngineClient, arrival: Arrival, task_count: int) -> Submission:
+    """Submit independent tasks that call the first function of `arrival`."""
     workflow = dataclasses.replace(
         arrival.build_workflow(),
         shape=[[]] * task_count,
@@ -84,26 +97,33 @@ def warm_up_cluster(options: argparse.Namespace, address: str, arrival: Arrival)
         sizes=[8] * task_count,
     )
     graph = workflow.build_graph(importlib.import_module(arrival.module_name))
+    return client.submit_graph(graph, list(graph), "warm-up")
+
+
+def warm_up_cluster(options: argparse.Namespace, address: str, arrival: Arrival) -> None:
+    """Run a task on every slot, so that each worker has imported the libraries of `arrival`."""
     with contextlib.closing(load_engine(options.engine).Client(options, address)) as client:
-        client.submit_graph(graph, list(graph), "warm-up").wait_for_completion()
+        submit_warm_up(client, arrival, options.workers * options.slots).wait_for_completion()
 
 
 def submit_arrivals(
     options: argparse.Namespace, address: str, arrivals: list[Arrival], connection: Connection
 ) -> None:
-    """Submit `arrivals` on schedule. Results are checked after the timed part."""
+    """Submit `arrivals` on schedule. `collect_outcomes` checks the results."""
     client = connect_client(options, address)
     outcomes = [RunOutcome(item.time_s, item.user, item.shape_name) for item in arrivals]
     for arrival in {arrival.shape_name: arrival for arrival in arrivals}.values():
         arrival.build_workflow()  # Loads the traces.
     modules = {item.module_name: importlib.import_module(item.module_name) for item in arrivals}
+    if MIXES[options.mix].needs_warm_up and arrivals:
+        submit_warm_up(client, arrivals[0], 1)  # A process's first submission inspects the imports.
     connection.send("ready")
     start_time = connection.recv()
 
     def execute_run(
         workflow: Workflow, graphs: list[Graph], keys: list[Any], outcome: RunOutcome
     ) -> None:
-        time.sleep(max(start_time + outcome.arrival_s - time.time(), 0))
+        sleep_until(start_time + outcome.arrival_s)
         try:
             submission = client.submit_graph(graphs.pop(), keys, outcome.user)
             outcome.run_id = submission.run_id
@@ -117,7 +137,7 @@ def submit_arrivals(
 
     threads = []
     for arrival, outcome in zip(arrivals, outcomes, strict=True):
-        time.sleep(max(start_time + arrival.time_s - BUILD_LEAD_S - time.time(), 0))
+        sleep_until(start_time + arrival.time_s - BUILD_LEAD_S)
         workflow = arrival.build_workflow()
         graphs = [workflow.build_graph(modules[arrival.module_name])]
         keys = list(graphs[0])
@@ -132,26 +152,60 @@ def submit_arrivals(
     connection.send("finished")
     connection.recv()
     for arrival, outcome in zip(arrivals, outcomes, strict=True):
-        check_outcome(client, arrival, outcome)
-    for outcome in select_slowest_runs(outcomes, options.workers * options.slots):
-        outcome.details["explanation"] = client.explain_run(outcome.run_id)
-    connection.send(outcomes)
+        outcome.set_workflow(arrival.build_workflow())
+    arguments = client, arrivals, outcomes, options.workers * options.slots
+    thread = threading.Thread(target=describe_runs, args=arguments, daemon=True)
+    thread.start()
+    thread.join(options.timeout)  # An overloaded engine may not answer.
+    connection.send([dataclasses.replace(outcome) for outcome in outcomes])
+
+
+def describe_runs(
+    client: EngineClient, arrivals: list[Arrival], outcomes: list[RunOutcome], slot_count: int
+) -> None:
+    for arrival, outcome in zip(arrivals, outcomes, strict=True):
+        if outcome.error is None:
+            details = client.describe_run(outcome.run_id, arrival.build_workflow())
+            outcome.tasks, outcome.details = details.pop("tasks", None), details
+    for outcome in select_slowest_runs(outcomes, slot_count):
+        outcome.details = outcome.details | {"explanation": client.explain_run(outcome.run_id)}
+    for outcome in outcomes:
+        if outcome.error == "unfinished" and outcome.run_id:
+            outcome.details = client.describe_unfinished_run(outcome.run_id)
+
+
+def sort_by_slowdown(outcomes: list[RunOutcome], slot_count: int) -> list[RunOutcome]:
+    """Return the completed runs, the slowest first."""
+    completed = [outcome for outcome in outcomes if outcome.error is None]
+    return sorted(
+        completed, key=lambda item: item.compute_lower_bound_s(slot_count) / item.latency_s
+    )
 
 
 def select_slowest_runs(outcomes: list[RunOutcome], slot_count: int) -> list[RunOutcome]:
-    completed = [outcome for outcome in outcomes if outcome.error is None]
-    completed.sort(key=lambda item: item.compute_lower_bound_s(slot_count) / item.latency_s)
-    return completed[:SLOWEST_RUN_COUNT]
+    return sort_by_slowdown(outcomes, slot_count)[:SLOWEST_RUN_COUNT]
 
 
-def check_outcome(client: EngineClient, arrival: Arrival, outcome: RunOutcome) -> None:
-    workflow = arrival.build_workflow()
-    outcome.task_count = len(workflow.shape)
-    outcome.work_s = sum(workflow.durations_s)
-    outcome.critical_path_s = workflow.compute_critical_path_s()
-    if outcome.error is None:
-        if outcome.checksum != workflow.compute_expected_checksum():
-            outcome.error, outcome.latency_s = "wrong result", math.inf
-        outcome.details = client.describe_run(outcome.run_id)
-    elif outcome.error == "unfinished" and outcome.run_id:
-        outcome.details = client.describe_unfinished_run(outcome.run_id)
+def compute_expected_checksum(arrival: Arrival) -> tuple[float, int]:
+    return arrival.time_s, arrival.build_workflow().compute_expected_checksum()
+
+
+@contextlib.contextmanager
+def compute_expected_checksums(arrivals: list[Arrival]) -> Iterator[Iterator[tuple[float, int]]]:
+    """Yield each arrival's time and checksum, which processes of the lowest priority compute."""
+    process_count = min(len(os.sched_getaffinity(0)), MAX_CHECKSUM_PROCESS_COUNT)
+    with multiprocessing.get_context("spawn").Pool(process_count, os.nice, [19]) as pool:
+        yield pool.imap_unordered(compute_expected_checksum, arrivals)
+
+
+def collect_outcomes(
+    clients: ClientPool, expected_checksums: Iterable[tuple[float, int]]
+) -> list[RunOutcome]:
+    """Return the checked outcomes of clients that have finished, in the order of arrival."""
+    clients.send_to_all("describe")
+    outcomes = [outcome for share in clients.receive_from_all() for outcome in share]
+    checksums = dict(expected_checksums)
+    for outcome in outcomes:
+        if outcome.error is None and outcome.checksum != checksums[outcome.arrival_s]:
+            outcome.error, outcome.latency_s, outcome.tasks = "wrong result", math.inf, None
+    return sorted(outcomes, key=lambda outcome: outcome.arrival_s)

@@ -5,15 +5,52 @@ import json
 from collections import Counter, defaultdict
 from typing import Any
 
-from benchmarks.harness.load import RunOutcome, select_slowest_runs
-from benchmarks.harness.slot_usage import summarize_slot_usage
+from benchmarks.harness.load import RunOutcome, select_slowest_runs, sort_by_slowdown
+from benchmarks.harness.machines import summarize_links
+from benchmarks.harness.measurement import RAMP_UP_S, Measurement
+from benchmarks.harness.slot_usage import compute_busy_fraction, summarize_slot_usage
 from benchmarks.harness.statistics import summarize_samples
 from benchmarks.workloads.scenarios import FLOOD_USER
 
 SMALL_RUN_SIZE = 100
 # A run that is active in this period after a fault counts as exposed to it.
 EXPOSURE_S = 1.0
-RAMP_UP_S = 10
+
+
+def summarize_measurement(measurement: Measurement) -> dict[str, Any]:
+    outcomes, task_count = measurement.outcomes, measurement.task_count
+    ideal_latencies_s = measurement.references.ideal_latencies_s
+    start_time, duration_s = measurement.start_time, measurement.options["duration"]
+    end_time = start_time + duration_s
+    report = summarize_counters(measurement.counters, task_count)
+    report["offered_tasks_per_s"] = round(task_count / duration_s)
+    if rate := compute_sustained_rate(outcomes, start_time, end_time):
+        report["sustained_tasks_per_s"] = rate
+        report["sustained_busy_slot_fraction"] = compute_busy_fraction(
+            [outcome.details for outcome in outcomes],
+            measurement.slot_count,
+            start_time + RAMP_UP_S,
+            end_time,
+        )
+    if measurement.fault_times:
+        report |= summarize_faults(outcomes, ideal_latencies_s, start_time, measurement.fault_times)
+    report |= summarize_outcomes(outcomes, ideal_latencies_s, measurement.slot_count)
+    edge_size = sum(outcome.details.get("edge_size", 0) for outcome in outcomes)
+    if edge_size and measurement.counters and not report["errors"]:
+        transferred_size = measurement.counters.get("received_bytes", 0)
+        report["untransferred_edge_fraction"] = round(1 - transferred_size / edge_size, 3)
+    for role in "worker", "store":
+        machines = measurement.list_machines(role)
+        if linked_machines := [machine for machine in machines if machine.link_mb_per_s]:
+            report[f"{role}_links"] = summarize_links(linked_machines, end_time, task_count)
+        if any(machine.cpu_s for machine in machines):
+            # Over the arrivals' duration, although the work ends later: an upper bound.
+            report[f"{role}_busiest_process_utilization"] = summarize_samples(
+                machine.busiest_process_cpu_s / duration_s for machine in machines
+            )
+    cpu_s = sum((Counter(machine.cpu_s) for machine in measurement.machines), Counter())
+    report["cpu_us_per_task"] = {role: round(1e6 * cpu_s[role] / task_count) for role in cpu_s}
+    return report
 
 
 def summarize_outcomes(
@@ -34,7 +71,8 @@ def summarize_outcomes(
             for name in sorted({outcome.shape_name for outcome in outcomes})
         },
     }
-    if edge_size := sum(outcome.details.get("edge_size", 0) for outcome in completed):
+    completed = sort_by_slowdown([item for item in completed if item.tasks], slot_count)
+    if edge_size := sum_details(completed, "edge_size"):
         local_size = sum_details(completed, "local_edge_size")
         report["local_edge_fraction"] = round(local_size / edge_size, 3)
         report |= summarize_slot_usage([outcome.details for outcome in completed], slot_count)
@@ -50,7 +88,6 @@ def summarize_outcomes(
             3,
         )
         report["commit_ms"] = summarize_commits(completed)
-        completed.sort(key=lambda item: item.compute_lower_bound_s(slot_count) / item.latency_s)
         report["mean_critical_path_ms"] = average_phases(completed)
         report["slowest_critical_path_ms"] = average_phases(completed[: len(completed) // 50 + 1])
         for rank, outcome in enumerate(select_slowest_runs(completed, slot_count), start=1):

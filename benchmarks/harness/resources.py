@@ -1,16 +1,25 @@
 """CPU and memory of everything that a benchmark started."""
 
 import contextlib
+import os
 from collections import Counter
 from collections.abc import Iterable
 
 import psutil
 
 
+def read_cpu_times_s() -> dict[str, float]:
+    """Sum the cores that this process may use. Busy time has interrupts and exited processes."""
+    all_cores = psutil.cpu_times(percpu=True)
+    cores = [all_cores[index] for index in os.sched_getaffinity(0)]
+    busy_s = sum(core.user + core.nice + core.system + core.irq + core.softirq for core in cores)
+    steal_s = sum(core.steal for core in cores)
+    idle_s = sum(core.idle + core.iowait for core in cores)
+    return {"cpu_busy_s": busy_s, "cpu_steal_s": steal_s, "cpu_total_s": busy_s + steal_s + idle_s}
+
+
 def read_machine_cpu_s() -> float:
-    """Return the busy time of all cores, which includes interrupts and exited processes."""
-    times = psutil.cpu_times()
-    return times.user + times.nice + times.system + times.irq + times.softirq
+    return read_cpu_times_s()["cpu_busy_s"]
 
 
 def read_process_cpu_s(process_ids: Iterable[int]) -> Counter[int]:

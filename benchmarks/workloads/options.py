@@ -4,7 +4,9 @@ import argparse
 import contextlib
 import dataclasses
 import functools
+import math
 from collections import Counter
+from pathlib import Path
 
 from benchmarks.workloads.arrivals import MAX_RUN_SIZE, USER_COUNT, Arrival, generate_arrivals
 from benchmarks.workloads.code_versions import assign_code_versions
@@ -42,10 +44,23 @@ def add_mix_arguments(parser: argparse.ArgumentParser) -> None:
         type=int,
         help="Caravel only: each user's runs ship one of this many versions of the tasks' module",
     )
+    parser.add_argument("--fault-interval", type=float, default=10, help="seconds")
+    parser.add_argument(
+        "--touch-memory", type=int, help="GiB to write and free before the arrivals"
+    )
+    parser.add_argument(
+        "--record", type=Path, help="save the measurement for benchmarks.time_table"
+    )
+
+
+def list_fault_offsets_s(options: argparse.Namespace) -> list[float]:
+    """Return the middle of each `--fault-interval` of the arrivals."""
+    count = math.ceil(options.duration / options.fault_interval - 0.5)
+    return [(index + 0.5) * options.fault_interval for index in range(count)]
 
 
 def prepare_arrivals(
-    options: argparse.Namespace, machine_count: int = 1
+    options: argparse.Namespace, machine_count: int = 1, reference_probe_s: float | None = None
 ) -> contextlib.AbstractContextManager[list[Arrival]]:
     generate = functools.partial(
         generate_arrivals,
@@ -73,6 +88,16 @@ def prepare_arrivals(
             flood_seed, options.flood_rate, options.duration, options.scale, FLOOD_USER, options.mix
         )
     arrivals.sort(key=lambda arrival: arrival.time_s)
+    if reference_probe_s and options.mix == "rasters" and not options.scenario:
+        arrivals = [
+            dataclasses.replace(
+                arrival,
+                build_workflow=functools.partial(
+                    arrival.build_workflow, reference_probe_s=reference_probe_s
+                ),
+            )
+            for arrival in arrivals
+        ]
     version_count = options.code_versions or MIXES[options.mix].code_version_count
     if options.cpu_bound:
         if options.mix == "rasters":

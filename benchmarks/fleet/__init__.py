@@ -1,0 +1,1 @@
+"""The coordinator and the machines of `benchmarks.scale_out`."""
