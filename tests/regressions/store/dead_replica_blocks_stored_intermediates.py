@@ -13,6 +13,7 @@ import numpy as np
 import psutil
 from _namespaces import enter_namespaces, start_cluster_on_disks
 from _nodes import list_replicas_by_role
+from _stored_values import StoredValue
 from _support import IS_CONTROL, MIB, report_outcome, wait_until
 
 import caravel
@@ -20,7 +21,7 @@ import caravel
 
 @caravel.task
 def load_tile():
-    return np.ma.masked_equal(np.arange(100_000), 7)
+    return StoredValue(np.ma.masked_equal(np.arange(100_000), 7))
 
 
 @caravel.task(retries=0)

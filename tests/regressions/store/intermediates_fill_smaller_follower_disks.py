@@ -2,7 +2,7 @@
 # marks: slow
 """A run whose result is one integer fills the followers' disks and never ends, without a fault.
 
-Its tiles are masked arrays, so workers store them until the run completes. The allowance for that
+Its tiles have an unverified type, so workers store them until the run completes. The allowance for that
 depends only on the leader's disk, which is larger. With `--control`, the disks are equal.
 """
 
@@ -10,6 +10,7 @@ import sys
 
 import numpy as np
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
+from _stored_values import StoredValue
 from _support import IS_CONTROL, MIB, describe_call, report_outcome
 
 import caravel
@@ -21,7 +22,7 @@ DISK_SIZES = [(256 if IS_CONTROL else 4096) * MIB, 256 * MIB, 256 * MIB]
 @caravel.task
 def load_tile(index):
     pixels = np.full(TILE_SIZE, index, np.uint8)
-    return np.ma.array(pixels)
+    return StoredValue(np.ma.array(pixels))
 
 
 @caravel.task

@@ -1,6 +1,6 @@
 # requires: root
 # marks: slow
-"""A run whose tiles carry an `Affine` transform fills the store's disk, and never ends.
+"""A run whose tiles have an unverified type fills the store's disk, and never ends.
 
 Each such intermediate output is uploaded, and kept until the run is deleted. 0.4.0 completes the
 run. Needs root and `affine`. With `--control`, the transform is a plain tuple.
@@ -14,6 +14,7 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+from _stored_values import StoredValue
 from _support import IS_CONTROL, MIB, describe_call, report_outcome
 from affine import Affine
 
@@ -26,7 +27,7 @@ TILE_COUNT, TILE_SIZE, DISK_SIZE = 100, 4 << 20, 768 << 20
 def load_tile(index):
     transform = Affine.translation(index, 0)
     pixels = np.full(TILE_SIZE, index, np.uint8)
-    return pixels, tuple(transform) if IS_CONTROL else transform
+    return (pixels, transform) if IS_CONTROL else StoredValue((pixels, transform))
 
 
 @caravel.task

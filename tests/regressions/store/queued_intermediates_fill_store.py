@@ -2,7 +2,7 @@
 # marks: slow
 """After the store's uploads stall for 12 s, a run with a result of one integer never ends.
 
-Its tiles are masked arrays, so workers store them until the run completes. Each heartbeat renews
+Its tiles have an unverified type, so workers store them until the run completes. Each heartbeat renews
 a worker's allowance, and queued uploads count nowhere, so they later fill every replica's disk.
 With `--control`, the blob processes are not paused.
 """
@@ -14,6 +14,7 @@ import numpy as np
 import psutil
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
 from _nodes import list_replicas_by_role
+from _stored_values import StoredValue
 from _support import IS_CONTROL, MIB, describe_call, report_outcome
 
 import caravel
@@ -24,7 +25,7 @@ TILE_COUNT, TILE_SIZE, DISK_SIZE, PAUSE_S = 300, 2 * MIB, 128 * MIB, 12
 @caravel.task
 def load_tile(index):
     time.sleep(0.15)
-    return np.ma.array(np.full(TILE_SIZE, index % 2, np.uint8)), index
+    return StoredValue(np.ma.array(np.full(TILE_SIZE, index % 2, np.uint8))), index
 
 
 @caravel.task

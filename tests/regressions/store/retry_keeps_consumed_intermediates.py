@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
+from _stored_values import StoredValue
 from _support import IS_CONTROL, MIB, describe_call, report_outcome
 
 import caravel
@@ -27,7 +28,7 @@ MAP_COUNT = 228  # 89% of a disk.
 
 @caravel.task
 def load_tile(index):
-    return np.ma.masked_equal(np.full(TILE_SIZE // 2, index, np.uint8), 7)
+    return StoredValue(np.ma.masked_equal(np.full(TILE_SIZE // 2, index, np.uint8), 7))
 
 
 @caravel.task

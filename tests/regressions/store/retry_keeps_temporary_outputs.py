@@ -9,6 +9,7 @@ import time
 
 import numpy as np
 from _live_files import glob_paths, sum_file_sizes
+from _stored_values import StoredValue
 from _support import IS_CONTROL, MIB, report_outcome, start_cluster_with_client
 
 import caravel
@@ -16,7 +17,7 @@ import caravel
 
 @caravel.task
 def load_tile(index):
-    return np.ma.array(np.full(4 * MIB, index, np.uint8))
+    return StoredValue(np.ma.array(np.full(4 * MIB, index, np.uint8)))
 
 
 @caravel.task(retries=0)

@@ -8,6 +8,7 @@ import os
 import sys
 
 import numpy as np
+from _stored_values import StoredValue
 from _support import IS_CONTROL, report_outcome, start_cluster_with_client
 
 import caravel
@@ -16,7 +17,7 @@ import caravel
 @caravel.task
 def load_tile(is_masked):
     tile = np.arange(10_000)
-    return np.ma.masked_less(tile, 0) if is_masked else tile
+    return StoredValue(np.ma.masked_less(tile, 0)) if is_masked else tile
 
 
 @caravel.task(retries=0)

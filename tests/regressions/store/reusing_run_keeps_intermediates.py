@@ -13,6 +13,7 @@ from pathlib import Path
 
 import numpy as np
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
+from _stored_values import StoredValue
 from _support import IS_CONTROL, MIB, report_outcome, wait_until
 
 import caravel
@@ -20,7 +21,7 @@ import caravel
 
 @caravel.task
 def load_tile(index):
-    return np.ma.masked_equal(np.full(2 * MIB, index, np.uint8), 7)
+    return StoredValue(np.ma.masked_equal(np.full(2 * MIB, index, np.uint8), 7))
 
 
 @caravel.task

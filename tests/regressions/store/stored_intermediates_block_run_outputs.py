@@ -11,6 +11,7 @@ import sys
 
 import numpy as np
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
+from _stored_values import StoredValue
 from _support import IS_CONTROL, MIB, describe_call, report_outcome
 
 import caravel
@@ -24,7 +25,7 @@ MAP_COUNT = 228  # 89% of a disk.
 @caravel.task
 def load_tile(index):
     tile = np.full(TILE_SIZE // 2, index, np.uint8)
-    return tile if IS_CONTROL else np.ma.masked_equal(tile, 7)
+    return tile if IS_CONTROL else StoredValue(np.ma.masked_equal(tile, 7))
 
 
 @caravel.task

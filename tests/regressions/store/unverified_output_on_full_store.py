@@ -15,6 +15,7 @@ from pathlib import Path
 import numpy as np
 from _namespaces import enter_namespaces, start_cluster_on_disks
 from _nodes import list_workers
+from _stored_values import StoredValue
 from _support import IS_CONTROL, MIB, describe_call, report_outcome, wait_until
 
 import caravel
@@ -28,7 +29,7 @@ def build_mosaic():
     # The masked bytes stand for the heap contents that `np.ma.masked_all` leaves.
     mosaic = np.ma.array(np.frombuffer(bytearray(os.urandom(MOSAIC_SIZE)), np.uint8), mask=True)
     mosaic[:8] = 1
-    return mosaic
+    return StoredValue(mosaic)
 
 
 @caravel.task

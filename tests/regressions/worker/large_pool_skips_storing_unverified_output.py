@@ -17,6 +17,7 @@ from pathlib import Path
 import numpy as np
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
 from _nodes import list_workers
+from _stored_values import StoredValue
 from _support import IS_CONTROL, MIB, describe_call, report_outcome, wait_until
 
 import caravel
@@ -34,7 +35,7 @@ def build_mosaic():
         np.frombuffer(bytearray(os.urandom(MOSAIC_SIZE // 2)), np.uint8), mask=True
     )
     mosaic[:8] = 1
-    return mosaic
+    return StoredValue(mosaic)
 
 
 @caravel.task
