@@ -8,6 +8,7 @@ The coordinator sends the new cluster's secret unencrypted, so use a private net
 """
 
 import argparse
+import signal
 import sys
 import tempfile
 from pathlib import Path
@@ -65,6 +66,7 @@ def coordinate_measurement(options: argparse.Namespace, directory: Path) -> None
 
 def main() -> None:
     options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the nodes are stopped.
     run_role = coordinate_measurement if options.role == "coordinator" else run_machine
     with tempfile.TemporaryDirectory(dir=options.directory, ignore_cleanup_errors=True) as name:
         run_role(options, Path(name))
