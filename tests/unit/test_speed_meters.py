@@ -52,10 +52,11 @@ class Machine:
     [
         pytest.param({}, 4, 1, id="idle"),
         pytest.param({"nice": 70, "system": 20, "softirq": 10}, 8, 1, id="dense tiles"),
+        pytest.param({"user": 5, "nice": 5, "softirq": 80}, 4, 0.95, id="busy link"),
         pytest.param({"nice": 5, "iowait": 90}, 4, 1, id="tasks that wait for I/O"),
         pytest.param({"nice": 20, "steal": 30}, 4, 0.4, id="steal time"),
         pytest.param({"steal": 1}, 4, 0.6, id="steal time at the least demand"),
-        pytest.param({"user": 48, "system": 12}, 4, 0.4, id="neighbor of an idle worker"),
+        pytest.param({"user": 60}, 4, 0.4, id="neighbor of an idle worker"),
         pytest.param({"user": 60, "nice": 40}, 8, 0.4, id="neighbor of a busy worker"),
         pytest.param({"user": 100}, 4, 0.3, id="neighbor on all cores"),
         pytest.param({"user": 50}, 2, 1, id="neighbor that leaves a core per slot"),

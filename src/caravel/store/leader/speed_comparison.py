@@ -121,7 +121,8 @@ class _GroupComparison:
             record.slow_count = record.slow_count + 1 if shares else 0
             record.healthy_count = 0 if shares else record.healthy_count + 1
             resources = record.speed.slow_resources
-            if record.slow_count >= CONFIRMATION_COUNT or (shares and resources):
+            is_confirmed = record.slow_count >= CONFIRMATION_COUNT or shares.keys() != {"cpu"}
+            if shares and (resources or is_confirmed):  # A probe has confirmed a slow link.
                 candidates.append((min(shares.values()), record, tuple(shares)))
             elif resources and record.healthy_count < RECOVERY_COUNT:
                 candidates.append((1.0, record, resources))

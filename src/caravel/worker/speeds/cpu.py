@@ -37,22 +37,18 @@ class CoreTimes(NamedTuple):
     softirq: int = 0
     steal: int = 0
 
-    def count_busy_ticks(self) -> int:
-        return self.user + self.nice + self.system + self.irq + self.softirq
-
     def compute_steal_share(self) -> float:
         """Return the share of the requested time that the hypervisor has withheld."""
-        requested_count = self.count_busy_ticks() + self.steal
+        requested_count = sum(self) - self.idle - self.iowait
         return self.steal / max(requested_count, PROBE_DURATION_S / CLOCK_TICK_S)
 
     def compute_neighbor_share(self) -> float:
         """Return the share of the cores that processes of a higher priority have used.
 
         Workers and executors have a positive niceness, so their time is in `nice`, not `user`. The
-        kernel's time is divided in the same ratio.
+        kernel's time is not counted, since it may be for this worker's transfers.
         """
-        neighbor_count = self.count_busy_ticks() * self.user / max(self.user + self.nice, 1)
-        return neighbor_count / max(sum(self) - self.steal, 1)
+        return self.user / max(sum(self) - self.steal, 1)
 
 
 def read_core_times(root: Path, cores: set[int]) -> CoreTimes:

@@ -55,7 +55,7 @@ class SpeedReporter:
         self._peak_rates = peak_rates
         self._speed = scheduler.state.speed
         self._reported_speed, self._reported_at = WorkerSpeed(), -math.inf
-        self._probe_count = 0
+        self._probe_count, self._slow_s, self._counted_at = 0, 0.0, 0.0
         self._shard_indices: set[int] = set()
 
     def handle_store_connect(self, shard_index: int) -> None:
@@ -83,6 +83,7 @@ class SpeedReporter:
             self._start_probe(message)
             return
         speed = self._speed
+        self._count_slow_time()
         was_slow = bool(speed.slow_resources)
         speed.slow_resources, speed.cpu_factor = message.slow_resources, message.cpu_factor
         if was_slow != bool(speed.slow_resources):
@@ -93,12 +94,20 @@ class SpeedReporter:
         speed = self._speed
         return {
             "worker_slow": int(bool(speed.slow_resources)),
+            "worker_slow_seconds_total": self._count_slow_time(),
             "worker_cpu_speed": speed.cpu_speed,
             "worker_start_delay_seconds": speed.start_delay_s,
             "worker_downlink_bytes_per_second": speed.receive_rate,
             "worker_uplink_bytes_per_second": speed.send_rate,
             "worker_link_probes_total": self._probe_count,
         }
+
+    def _count_slow_time(self) -> float:
+        now = self._host.get_time()
+        if self._speed.slow_resources:
+            self._slow_s += now - self._counted_at
+        self._counted_at = now
+        return self._slow_s
 
     def _start_probe(self, request: ProbeLink) -> None:
         def report_rate(rate: int) -> None:

@@ -1,0 +1,63 @@
+"""Link probes between data planes, on real sockets."""
+
+import asyncio
+
+import psutil
+import pytest
+
+from caravel.protocol.limits import MIB
+from caravel.protocol.speeds import LINK_DIRECTIONS
+from caravel.worker.speeds import link_probes
+from caravel.worker.speeds.link_probes import LinkProbes
+from tests.data_support import run_in_event_loop, start_nodes
+from tests.support import wait_until_async
+
+
+@pytest.fixture(autouse=True)
+def allow_slow_machine(monkeypatch):
+    monkeypatch.setattr(link_probes, "CONNECT_TIMEOUT_S", 60)
+    monkeypatch.setattr(link_probes, "MAX_STREAM_AGE_S", 60)
+    monkeypatch.setattr(link_probes, "_read_interface_sizes", lambda direction: {})
+
+
+async def measure_rates(nodes, direction):
+    """Return the results of one probe by the first of `nodes`."""
+    prober, *_ = [LinkProbes(node.plane.endpoint) for node in nodes]
+    rates, earlier_tasks = [], asyncio.all_tasks()
+    peer_ids = [node.worker_id for node in nodes[1:]]
+    prober.probe_link(direction, peer_ids, rates.append)
+    [task] = asyncio.all_tasks() - earlier_tasks
+    await task
+    return rates
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+@pytest.mark.parametrize("direction", LINK_DIRECTIONS)
+@run_in_event_loop
+async def test_probe_gives_a_rate_and_leaves_no_socket(tmp_path, direction, uses_tls):
+    async with start_nodes(tmp_path, 3, uses_tls) as nodes:
+        descriptor_count = psutil.Process().num_fds()
+        rates = []
+        while len(rates) < 20 and max(rates, default=1) == 1:  # A starved process moves no bytes.
+            rates += await measure_rates(nodes, direction) or [0]
+        assert rates[-1] > 1
+        await wait_until_async(lambda: psutil.Process().num_fds() <= descriptor_count)
+        assert not any(node.counters.sent_bytes for node in nodes)
+        await nodes[0].fetch_and_verify([await nodes[1].add_output(0, 3 * MIB)])
+
+
+@run_in_event_loop
+async def test_rate_includes_the_other_traffic_of_the_interface(tmp_path, monkeypatch):
+    sizes = iter([0, 10**15])
+    monkeypatch.setattr(link_probes, "_read_interface_sizes", lambda _: {"eth0": next(sizes)})
+    async with start_nodes(tmp_path, 3) as nodes:
+        [rate] = await measure_rates(nodes, "uplink")
+        assert rate > 10**13
+
+
+@run_in_event_loop
+async def test_one_peer_gives_no_rate(tmp_path, monkeypatch):
+    monkeypatch.setattr(link_probes, "CONNECT_TIMEOUT_S", 0.3)
+    async with start_nodes(tmp_path, 3) as nodes:
+        nodes[2].close()
+        assert await measure_rates(nodes, "downlink") == []
