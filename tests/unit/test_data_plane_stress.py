@@ -9,17 +9,19 @@ import pytest
 
 from caravel.protocol.identifiers import build_output_blob_id, compute_digest
 from caravel.protocol.limits import KIB, MIB
+from caravel.transport.flow_control import link_budget
+from caravel.worker.data import sender
 from tests.data_support import RUN_ID, build_key, read_object, run_in_event_loop, start_nodes
 from tests.support import wait_until_async
 
 SIZES = [KIB, 60 * KIB, 100 * KIB, 600 * KIB, 3 * MIB]
 
 
-async def add_outputs(nodes, generator):
+async def add_outputs(nodes, generator, sizes=SIZES):
     references = []
     for task_index in range(20):
         holder = generator.choice(nodes)
-        reference = await holder.add_output(task_index, generator.choice(SIZES))
+        reference = await holder.add_output(task_index, generator.choice(sizes))
         reference.reader_count = generator.choice([1, 5])
         reference.is_stored = generator.random() < 0.3
         data = read_object(holder.store, build_key(reference))
@@ -80,7 +82,8 @@ def is_empty(node):
         memory.used_size
         or memory.spill.size
         or node.store._runs
-        or fetcher._window._queues
+        or fetcher.transfers.window._queues
+        or fetcher._second_sources._watches
         or fetcher.sources.transfer_counts
         or node.plane.sender._busy_readers
         or node.plane.sender.relay_trees
@@ -90,10 +93,26 @@ def is_empty(node):
 @pytest.mark.parametrize("seed", range(4))
 @run_in_event_loop
 async def test_random_operations_end_every_fetch_and_leak_nothing(tmp_path, seed):
-    generator = random.Random(seed)
     memory_limit = [128 * KIB, 2 * MIB, 8 * MIB][seed % 3]
-    async with start_nodes(tmp_path, 6, bool(seed % 2), memory_limit) as nodes:
-        await apply_operations(nodes, await add_outputs(nodes, generator), generator)
+    await check_operations(tmp_path, seed, memory_limit, SIZES)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@run_in_event_loop
+async def test_random_operations_with_second_sources(tmp_path, seed, monkeypatch):
+    monkeypatch.setattr(sender, "MIN_SPLIT_OBJECT_SIZE", 0)
+    monkeypatch.setattr(link_budget, "MIN_WINDOW_SIZE", 32 * KIB)
+    monkeypatch.setattr(link_budget, "MAX_WINDOW_SIZE", 32 * KIB)
+    nodes = await check_operations(tmp_path, seed, 8 * MIB, [600 * KIB, MIB])
+    assert sum(node.counters.second_source_bytes for node in nodes)
+
+
+async def check_operations(directory, seed, memory_limit, sizes):
+    generator = random.Random(seed)
+    async with start_nodes(directory, 6, bool(seed % 2), memory_limit) as nodes:
+        await apply_operations(nodes, await add_outputs(nodes, generator, sizes), generator)
         for node in nodes:
             node.plane.release_run(RUN_ID)
         await wait_until_async(lambda: all(map(is_empty, nodes)))
+        assert not any(node.counters.digest_mismatches for node in nodes)
+    return nodes

@@ -114,7 +114,9 @@ async def test_urgent_input_overtakes_the_inputs_of_a_large_run(
         await wait_until_async(lambda: reader.counters.fetches, interval_s=0)
         await reader.fetch_and_verify([urgent], urgency_key=-7.0)
         assert reader.counters.fetches < 10
-        assert reader.plane.fetcher._window.budget.window_size == link_budget.MIN_WINDOW_SIZE
+        assert (
+            reader.plane.fetcher.transfers.window.budget.window_size == link_budget.MIN_WINDOW_SIZE
+        )
         assert await result == ([], None)
 
 
@@ -398,7 +400,7 @@ async def test_extent_is_not_reused_while_it_is_being_sent(tmp_path):
 async def test_reader_that_never_acknowledges_is_disconnected(tmp_path, monkeypatch):
     monkeypatch.setattr(sender, "READER_TIMEOUT_S", 0.5)
     async with start_nodes(tmp_path, 2) as (holder, reader):
-        reader.plane.fetcher._is_zero_copy = False
+        reader.plane.fetcher.transfers.is_zero_copy = False
         await reader.fetch_and_verify([await holder.add_output(0, MIB)])
         holder.plane.release_run(RUN_ID)
         await wait_until_async(lambda: holder.store.memory.used_size == 0)

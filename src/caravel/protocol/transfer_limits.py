@@ -15,6 +15,9 @@ MAX_REMEMBERED_INITIATOR_COUNT = 65_536
 MIN_DIRECT_READER_COUNT = 2
 MAX_DIRECT_READER_COUNT = 32
 MAX_FAILED_RELAY_COUNT = 4  # The holder itself serves a reader after that.
+# A smaller object arrives before a second source would have opened its connection.
+MIN_SPLIT_OBJECT_SIZE = 4 * MIB
+MAX_WATCHER_COUNT = 32  # Of one arriving object.
 # The square of this many workers of one fan-out relay small objects to each other, unasked by
 # the holder.
 MIN_FAN_OUT_RELAY_COUNT = 8

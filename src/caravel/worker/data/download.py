@@ -21,6 +21,8 @@ class Download:
     call of `record_data`.
     """
 
+    accepts_tail = True  # Whether bytes may be written beyond the readable prefix.
+
     def __init__(self, key: ObjectKey, buffer: Buffer) -> None:
         self.key = key
         self.buffer = buffer
@@ -43,6 +45,10 @@ class Download:
         if self.relay_callbacks:
             self.notify_relays()
 
+    def record_tail(self, end_offset: int) -> None:
+        """A `DownloadTail` has received the bytes from the readable prefix to `end_offset`."""
+        self.record_data(self.get_target(end_offset - self.readable_size))
+
     def is_intact(self) -> bool:
         return self._hasher.digest() == self.key[2]
 
@@ -60,6 +66,20 @@ class Download:
         callbacks, self.relay_callbacks = self.relay_callbacks, []
         for callback in callbacks:
             callback()
+
+
+class DownloadTail:
+    """The destination of the next bytes at `offset`, which is beyond the readable prefix."""
+
+    def __init__(self, download: Download, offset: int) -> None:
+        self._buffer = download.buffer
+        self._offset = offset
+
+    def get_target(self, size: int) -> memoryview:
+        return self._buffer.map_view()[self._offset : self._offset + size]
+
+    def record_data(self, data: memoryview) -> None:
+        """The bytes are hashed, and relayed, once the prefix reaches them."""
 
 
 class HeapDownload(Download):

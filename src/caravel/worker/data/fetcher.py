@@ -1,7 +1,6 @@
 """Brings the inputs of tasks into the local object store, without I/O."""
 
 import functools
-import itertools
 from collections.abc import Callable, Iterable
 from typing import Protocol
 
@@ -9,20 +8,18 @@ from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.transfer_limits import MAX_QUEUED_PREFETCH_COUNT
-from caravel.transport.flow_control.grant_window import GrantWindow
-from caravel.transport.flow_control.link_meter import LinkMeter
 from caravel.worker.data import wire
 from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
-from caravel.worker.data.download import Download
-from caravel.worker.data.object_fetch import FetchCallback, FetchWaiter, ObjectFetch
+from caravel.worker.data.download import Download, DownloadTail
+from caravel.worker.data.inbound_transfers import InboundTransfers
+from caravel.worker.data.object_fetch import FetchCallback, FetchWaiter, ObjectFetch, Transfer
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey
 from caravel.worker.data.relay_tree import is_relayed_in_fan_out
+from caravel.worker.data.second_sources import SecondSources
 from caravel.worker.data.sources import SourceMonitor
 
-# Each may need a handshake, and commits wait for the event loop meanwhile.
-_OPENED_TRANSFERS_PER_UPDATE = 16
 # Allows for a stale pooled connection and two resets.
 _MAX_INTERRUPTION_COUNT = 3
 
@@ -55,7 +52,7 @@ class Fetcher:
     """Keeps one fetch per object, however many tasks wait for it.
 
     A fetch asks the holder, which may redirect it to a relay, and last the shard. It continues at
-    the same offset when its source changes. With `is_zero_copy`, it acknowledges bulk objects.
+    the same offset when its source changes.
     """
 
     network: FetchNetwork
@@ -69,24 +66,17 @@ class Fetcher:
         counters: DataCounters,
         is_zero_copy: bool,
     ) -> None:
-        self.meter = LinkMeter()
-        # For placement: it samples only while a transfer from a holder is open. A relayed transfer
-        # has the rate of its slowest upstream relay, and a rate that is too low prevents the moves
-        # whose transfers would correct it.
-        self.direct_meter = LinkMeter()
         self.sources = SourceMonitor(clock, self._handle_silence)
+        self.transfers = InboundTransfers(clock, self.sources, self._schedule_update, is_zero_copy)
+        self.meter, self.direct_meter = self.transfers.meter, self.transfers.direct_meter
         self.fetch_count = 0
         self._worker_id = worker_id
         self._clock = clock
         self._store = store
         self._storage = storage
         self._counters = counters
-        self._is_zero_copy = is_zero_copy
-        self._window = GrantWindow[ObjectFetch](self.meter)
+        self._second_sources = SecondSources(clock, self.sources, self.transfers)
         self._fetches: dict[RunId, dict[ObjectKey, ObjectFetch]] = {}
-        self._transfers: dict[int, ObjectFetch] = {}
-        self._numbers = itertools.count()
-        self._outbox: dict[WorkerId, list[wire.ReaderMessage]] = {}
         self._finished_waiters: list[tuple[RunId, FetchWaiter]] = []
         self._is_selection_due = self._is_update_scheduled = self._is_timer_scheduled = False
 
@@ -147,55 +137,57 @@ class Fetcher:
         for run_id in list(self._fetches):
             self.release_run(run_id)
         self._finished_waiters.clear()
-        self._outbox.clear()
+        self.transfers.outbox.clear()
 
     def get_fetch(self, key: ObjectKey) -> ObjectFetch | None:
         fetches = self._fetches.get(key[0])
         return None if fetches is None else fetches.get(key)
 
-    def get_download(self, transfer_id: int) -> Download | None:
-        """Return the destination of the transfer's bytes, or None if it was closed."""
-        fetch = self._transfers.get(transfer_id)
-        return None if fetch is None else fetch.download
+    def get_download(self, transfer_id: int) -> Download | DownloadTail | None:
+        """Return the destination of the transfer's next bytes, or None if it was closed."""
+        transfer = self.transfers.open_transfers.get(transfer_id)
+        if transfer is None or (download := transfer.fetch.download) is None:
+            return None
+        is_head = transfer is transfer.fetch.head
+        return download if is_head else DownloadTail(download, transfer.get_offset())
 
     def expedite_fetch(self, fetch: ObjectFetch, due_at: float) -> None:
-        if due_at < fetch.due_at and fetch.source is not None:
-            self._window.remove_flow(fetch)
+        if due_at < fetch.due_at and fetch.head is not None:
             fetch.due_at = due_at
-            self._window.add_flow(fetch)
-            if fetch.transfer_id is not None:
-                self._extend_grant(fetch, fetch.granted_size)
-            self._schedule_update()
+            for transfer in filter(None, (fetch.head, fetch.tail)):
+                self.transfers.expedite_transfer(transfer, due_at)
 
     def handle_message(self, message: wire.SourceMessage) -> None:
-        fetch = self._transfers.get(message.transfer_id)
-        if fetch is None:
+        transfer = self.transfers.open_transfers.get(message.transfer_id)
+        if transfer is None:
+            if type(message) is wire.ObjectAvailable:
+                self._second_sources.add_copy(message.transfer_id)
             return
-        if fetch.opened_at is not None:
-            self.meter.record_latency(self._clock.get_time() - fetch.opened_at)
-            fetch.opened_at = None
+        self.transfers.record_answer(transfer)
         if type(message) is wire.ObjectMissing:
-            self._end_transfer(fetch, notifies_source=False)
-            self._replace_source(fetch)
+            self.transfers.close_transfer(transfer, notifies_source=False)
+            self._replace_source(transfer)
         elif type(message) is wire.RedirectTransfer:
             self._counters.redirects += 1
-            self._end_transfer(fetch, notifies_source=False)
-            self._ask_relay(fetch, message.relay, message.depth)
+            self.transfers.close_transfer(transfer, notifies_source=False)
+            self._ask_relay(transfer.fetch, message.relay, message.depth)
+        elif type(message) is wire.OtherReaders and transfer.fetch.may_split:
+            self._second_sources.watch_copies(transfer.fetch, message.worker_ids)
+            self._schedule_update()
 
     def handle_data(self, transfer_id: int, size: int) -> None:
         """The download of the open transfer `transfer_id` has received `size` more bytes."""
-        fetch = self._transfers[transfer_id]
+        transfer = self.transfers.open_transfers[transfer_id]
+        fetch, is_due = transfer.fetch, self._is_selection_due
         self._counters.received_bytes += size
-        self.direct_meter.delivered_size += size
-        fetch.unreceived_size -= size
-        fetch.interruption_count = 0
-        is_due = self._window.record_arrival(size) or self._is_selection_due
-        if not fetch.unreceived_size:
-            source = fetch.source
-            is_retained = self._is_zero_copy and wire.is_bulk_size(fetch.reference.size)
-            self._end_transfer(fetch, notifies_source=is_retained)
+        if transfer.depth == wire.COMPLETE_COPY_DEPTH:
+            self._counters.second_source_bytes += size
+        is_due |= self.transfers.record_data(transfer, size)
+        if not transfer.unreceived_size:
+            if fetch.watch_ids:
+                self._second_sources.finish_range(transfer)
             self._handle_download_change(fetch)
-            if fetch.source is None and source in self.sources.transfer_counts:
+            if fetch.head is None and transfer.source in self.sources.transfer_counts:
                 self._is_selection_due = is_due
         elif is_due:
             self._schedule_update()
@@ -203,18 +195,19 @@ class Fetcher:
     def handle_disconnect(self, source: WorkerId) -> None:
         """The connection to `source` has ended, and with it the open transfers."""
         is_lost = self.sources.is_lost(source)
-        for fetch in [item for item in self._window if item.source == source]:
-            if fetch.transfer_id is not None:
-                self._end_transfer(fetch, notifies_source=False)
-                fetch.interruption_count += 1
-            is_exhausted = fetch.interruption_count > _MAX_INTERRUPTION_COUNT
-            if fetch.unreceived_size and (is_lost or is_exhausted):
-                self._replace_source(fetch)
+        for transfer in [item for item in self.transfers.window if item.source == source]:
+            if transfer.transfer_id is not None:
+                self.transfers.close_transfer(transfer, notifies_source=False)
+                transfer.interruption_count += 1
+            is_exhausted = transfer.interruption_count > _MAX_INTERRUPTION_COUNT
+            is_current = transfer in (transfer.fetch.head, transfer.fetch.tail)
+            if is_current and transfer.unreceived_size and (is_lost or is_exhausted):
+                self._replace_source(transfer)
             self._schedule_update()
 
     def _handle_silence(self, source: WorkerId) -> None:
         self.network.disconnect_source(source)
-        self._outbox.pop(source, None)
+        self.transfers.outbox.pop(source, None)
         self.handle_disconnect(source)
 
     def _request_object(
@@ -223,7 +216,7 @@ class Fetcher:
         due_at = self._clock.get_time() + wire.compute_slack_s(urgency_key)
         fetch = self.get_fetch(key)
         if fetch is None:
-            fetch = ObjectFetch(key, reference, due_at, next(self._numbers), reference.size)
+            fetch = ObjectFetch(key, reference, due_at, (0, reference.size))
             self._fetches.setdefault(key[0], {})[key] = fetch
             self.fetch_count += 1
             if relay and relay != self._worker_id and is_relayed_in_fan_out(reference):
@@ -232,20 +225,27 @@ class Fetcher:
                 self._ask_holder(fetch)
         elif reference.generation > fetch.reference.generation:
             fetch.reference, fetch.failed_sources = reference, []
-            if fetch.source is not None and fetch.unreceived_size:
+            if fetch.head is not None and fetch.head.unreceived_size:
                 self._ask_holder(fetch)
         self.expedite_fetch(fetch, due_at)
         return fetch
 
-    def _replace_source(self, fetch: ObjectFetch) -> None:
-        assert fetch.source is not None
-        fetch.failed_sources.append(fetch.source)
+    def _replace_source(self, transfer: Transfer) -> None:
+        fetch = transfer.fetch
+        if transfer is fetch.tail:
+            self._second_sources.discard_tail(fetch)
+            self._second_sources.add_tail(fetch)
+            return
+        # The holder learns only of the failures in its tree, and is asked again after any other.
+        if transfer.depth != wire.COMPLETE_COPY_DEPTH:
+            fetch.failed_sources.append(transfer.source)
         self._ask_holder(fetch)
 
     def _ask_relay(self, fetch: ObjectFetch, relay: WorkerId, depth: int) -> None:
         self._set_source(fetch, relay, 0 if relay == fetch.reference.holder else depth)
         if relay != fetch.reference.holder and self.sources.is_suspected(relay):
-            self._replace_source(fetch)
+            assert fetch.head is not None
+            self._replace_source(fetch.head)
 
     def _find_holder(self, fetch: ObjectFetch) -> WorkerId | None:
         holder = fetch.reference.holder
@@ -254,8 +254,10 @@ class Fetcher:
         return None if self.sources.is_lost(holder) else holder
 
     def _ask_holder(self, fetch: ObjectFetch) -> None:
-        self._set_source(fetch, self._find_holder(fetch))
-        if fetch.source is None:
+        if holder := self._find_holder(fetch):
+            self._set_source(fetch, holder)
+        elif not self._second_sources.replace_head(fetch):
+            self._set_source(fetch, None)
             self._clock.call_later(0, functools.partial(self._ask_shard, fetch))
 
     def _ask_shard(self, fetch: ObjectFetch) -> None:
@@ -272,16 +274,12 @@ class Fetcher:
             self._finish_fetch(fetch)
 
     def _set_source(self, fetch: ObjectFetch, source: WorkerId | None, depth: int = 0) -> None:
-        if fetch.transfer_id is not None:
-            self._end_transfer(fetch, notifies_source=True)
-        if fetch.source is not None:
-            self._window.remove_flow(fetch)
-        fetch.source, fetch.interruption_count = source, 0
+        if source is None:
+            self._second_sources.discard_tail(fetch)
+        self.transfers.replace_head(fetch, source, depth)
         is_deeper, fetch.depth = depth > fetch.depth, depth
         if is_deeper and fetch.download is not None:
             fetch.download.notify_relays()  # Readers that are no longer deeper must leave.
-        if source is not None:
-            self._window.add_flow(fetch)
         self._schedule_update()
 
     def _schedule_update(self) -> None:
@@ -301,39 +299,24 @@ class Fetcher:
             waiter.on_done([] if waiter.error else waiter.missing, waiter.error)
         self._is_update_scheduled = False
         if self._is_selection_due:
-            self._renew_grants()
-        if self._window.needs_timer() and not self._is_timer_scheduled:
+            self._is_selection_due = False
+            self.transfers.renew_grants(self._prepare_transfer)
+            outbox, self.transfers.outbox = self.transfers.outbox, {}
+            for source, messages in outbox.items():
+                self.network.send_messages(source, messages)
+        window = self.transfers.window
+        if window.needs_timer() and not self._is_timer_scheduled:
             self._is_timer_scheduled = True
-            self._clock.call_later(self._window.budget.window_s, self._handle_timer)
+            self._clock.call_later(window.budget.window_s, self._handle_timer)
 
-    def _renew_grants(self) -> None:
-        self._is_selection_due = False
-        now = self._clock.get_time()
-        max_transfer_count = len(self._transfers) + _OPENED_TRANSFERS_PER_UPDATE
-        for fetch in self._window.select_flows(now):
-            self._grant_bytes(fetch)
-            if len(self._transfers) == max_transfer_count:
-                self._schedule_update()
-                break
-        self.meter.record_state(now, is_busy=bool(self._transfers))
-        has_direct_transfer = any(not fetch.depth for fetch in self._transfers.values())
-        self.direct_meter.record_state(now, is_busy=has_direct_transfer)
-        outbox, self._outbox = self._outbox, {}
-        for source, messages in outbox.items():
-            self.network.send_messages(source, messages)
-
-    def _grant_bytes(self, fetch: ObjectFetch) -> None:
-        download = fetch.download or self._create_download(fetch)
-        if download is None:
-            self._finish_fetch(fetch)
-            return
-        offset = fetch.get_received_size()
-        start = offset if fetch.transfer_id is None else fetch.granted_size
-        granted_size = self._window.compute_grant(offset, start, download.writable_size)
-        if granted_size > start and fetch.transfer_id is None:
-            self._open_transfer(fetch, granted_size)
-        elif granted_size > start:
-            self._extend_grant(fetch, granted_size)
+    def _prepare_transfer(self, transfer: Transfer) -> int:
+        fetch = transfer.fetch
+        if transfer is not fetch.head and not self._second_sources.split_head(transfer):
+            return 0
+        if download := fetch.download or self._create_download(fetch):
+            return download.writable_size
+        self._finish_fetch(fetch)
+        return 0
 
     def _create_download(self, fetch: ObjectFetch) -> Download | None:
         size = fetch.reference.size
@@ -345,40 +328,6 @@ class Fetcher:
         if fetch.download is not None:
             fetch.download.on_change = functools.partial(self._handle_download_change, fetch)
         return fetch.download
-
-    def _open_transfer(self, fetch: ObjectFetch, granted_size: int) -> None:
-        assert fetch.source is not None
-        fetch.transfer_id, now = next(self._numbers), self._clock.get_time()
-        # Behind other transfers, the latency would grow with the window and the window with it.
-        fetch.opened_at = None if self._transfers else now
-        fetch.start_offset, fetch.granted_size = fetch.get_received_size(), granted_size
-        self._transfers[fetch.transfer_id] = fetch
-        self.sources.add_transfer(fetch.source)
-        message = wire.OpenTransfer(
-            fetch.transfer_id,
-            fetch.key,
-            fetch.start_offset,
-            granted_size,
-            fetch.due_at - now,
-            fetch.depth,
-            fetch.failed_sources,
-        )
-        self._outbox.setdefault(fetch.source, []).append(message)
-
-    def _extend_grant(self, fetch: ObjectFetch, granted_size: int) -> None:
-        assert fetch.source is not None and fetch.transfer_id is not None
-        fetch.granted_size, slack_s = granted_size, fetch.due_at - self._clock.get_time()
-        message = wire.ExtendGrant(fetch.transfer_id, granted_size, slack_s)
-        self._outbox.setdefault(fetch.source, []).append(message)
-
-    def _end_transfer(self, fetch: ObjectFetch, notifies_source: bool) -> None:
-        assert fetch.source is not None and fetch.transfer_id is not None
-        if notifies_source:
-            self._outbox.setdefault(fetch.source, []).append(wire.CloseTransfer(fetch.transfer_id))
-        del self._transfers[fetch.transfer_id]
-        self.sources.remove_transfer(fetch.source)
-        fetch.transfer_id = None
-        self._schedule_update()
 
     def _handle_download_change(self, fetch: ObjectFetch) -> None:
         download = fetch.download
@@ -393,19 +342,34 @@ class Fetcher:
             self._finish_fetch(fetch)
         else:
             self._counters.digest_mismatches += 1
-            self._discard_download(fetch)
-            # After a change of source, the damage may be in the bytes of an earlier one.
-            if not fetch.start_offset:
-                self._replace_source(fetch)
+            self._restart_fetch(fetch)
+
+    def _restart_fetch(self, fetch: ObjectFetch) -> None:
+        """Fetch from one source at a time from now on, so that the next mismatch has a cause."""
+        assert fetch.head is not None
+        source, depth, is_spliced = fetch.head.source, fetch.head.depth, fetch.is_spliced
+        fetch.may_split = False
+        self._discard_download(fetch)
+        self.transfers.replace_head(fetch, source, depth)
+        if not is_spliced:
+            assert fetch.head is not None
+            self._replace_source(fetch.head)
 
     def _discard_download(self, fetch: ObjectFetch) -> None:
+        self._second_sources.discard_tail(fetch)
+        self._second_sources.cancel_watches(fetch)
+        self.transfers.replace_head(fetch, None, 0)
         if fetch.download is not None:
             fetch.download.close()
-            fetch.download, fetch.unreceived_size = None, fetch.reference.size
+        fetch.download, fetch.missing_range, fetch.is_spliced = (
+            None,
+            (0, fetch.reference.size),
+            False,
+        )
 
     def _remove_fetch(self, fetch: ObjectFetch) -> None:
-        self._set_source(fetch, None)
         self._discard_download(fetch)
+        self._schedule_update()
         if fetch.cancel_stored_read is not None:
             fetch.cancel_stored_read()
         run_id = fetch.key[0]
@@ -413,6 +377,8 @@ class Fetcher:
         if not self._fetches[run_id]:
             del self._fetches[run_id]
         self.fetch_count -= 1
+        for callback in fetch.end_callbacks:
+            callback()
 
     def _finish_fetch(self, fetch: ObjectFetch, error: StorageFullError | None = None) -> None:
         self._remove_fetch(fetch)

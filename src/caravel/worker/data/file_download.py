@@ -26,6 +26,8 @@ def _write_chunks(path: str, offset: int, chunks: list[memoryview]) -> int:
 class FileDownload(Download):
     """Has at most one write in flight."""
 
+    accepts_tail = False
+
     def __init__(
         self, key: ObjectKey, size: int, memory: MemoryManager, spill: SpillDirectory
     ) -> None:

@@ -10,6 +10,9 @@ from caravel.protocol.transfer_limits import (
     MIN_FAN_OUT_RELAY_COUNT,
 )
 
+# Positions among the earlier readers, which end first and are mostly in distinct subtrees.
+_SECOND_SOURCE_SHARES = 0.27, 0.58, 0.83
+
 
 def is_relayed_in_fan_out(output: OutputReference) -> bool:
     """A redirect would cost the holder of a small output nearly as much as a copy."""
@@ -30,11 +33,13 @@ class RelayTree:
         "_depths",
         "_failed_relays",
         "_parents",
+        "_readers",
     )
 
     def __init__(self, arity: int) -> None:
         self._arity = arity
         self._parents: dict[WorkerId, WorkerId | None] = {}
+        self._readers: list[WorkerId] = []  # In the order of their first requests.
         self._depths: dict[WorkerId | None, int] = {None: -1}
         self._child_counts: Counter[WorkerId | None] = Counter()
         self._available_parents: deque[WorkerId | None] = deque([None] * arity)
@@ -58,11 +63,23 @@ class RelayTree:
         self._depths[reader] = self._depths[parent] + 1
         self._child_counts[parent] += 1
         if is_new:
+            self._readers.append(reader)
             self._available_parents += [reader] * self._arity
         return parent
 
     def get_depth(self, reader: WorkerId) -> int:
         return self._depths[reader]
+
+    def select_second_sources(self, reader: WorkerId) -> list[WorkerId]:
+        """Return other readers from across the tree. Each is named to a few readers in all."""
+        count = len(self._readers) - 1
+        sources = {self._readers[int(share * count)]: None for share in _SECOND_SOURCE_SHARES}
+        excluded_sources = reader, self._parents[reader]
+        return [
+            item
+            for item in sources
+            if item not in excluded_sources and item not in self._failed_relays
+        ]
 
     def _pop_available_parent(self, reader: WorkerId) -> WorkerId | None:
         available_parents = self._available_parents

@@ -13,7 +13,9 @@ from caravel.protocol.limits import KIB, MIB
 from caravel.protocol.transfer_limits import (
     MAX_BULK_BODY_SIZE,
     MAX_DIRECT_READER_COUNT,
+    MAX_WATCHER_COUNT,
     MIN_DIRECT_READER_COUNT,
+    MIN_SPLIT_OBJECT_SIZE,
 )
 from caravel.worker.data import wire
 from caravel.worker.data.buffers import Buffer
@@ -109,7 +111,7 @@ class Sender:
         return min(max(copy_count, MIN_DIRECT_READER_COUNT), MAX_DIRECT_READER_COUNT)
 
     def _compute_frame_size(self, transfer: _Transfer) -> int:
-        size = 0 if transfer.depth else self._window.budget.window_size // _FRAMES_PER_WINDOW
+        size = 0 if transfer.depth > 0 else self._window.budget.window_size // _FRAMES_PER_WINDOW
         return min(max(size, _MIN_FRAME_SIZE), MAX_BULK_BODY_SIZE)
 
     def handle_messages(self, reader: Reader, messages: list[wire.ReaderMessage]) -> None:
@@ -117,6 +119,8 @@ class Sender:
         for message in messages:
             if type(message) is wire.OpenTransfer:
                 self._open_transfer(reader, message, now + message.slack_s)
+            elif type(message) is wire.WatchObject:
+                self._watch_object(reader, message)
             elif transfer := reader.transfers.get(message.transfer_id):
                 if type(message) is wire.ExtendGrant:
                     transfer.granted_size = message.granted_size
@@ -156,7 +160,12 @@ class Sender:
             if wire.is_bulk_size(size) and not request.depth:
                 trees = self.relay_trees.setdefault(key[0], {})
                 tree = trees.get(key) or trees.setdefault(key, RelayTree(self._compute_arity(size)))
-                if relay := tree.select_relay(reader.worker_id, request.failed_relays):
+                relay = tree.select_relay(reader.worker_id, request.failed_relays)
+                if size >= MIN_SPLIT_OBJECT_SIZE and (
+                    worker_ids := tree.select_second_sources(reader.worker_id)
+                ):
+                    reader.link.send_messages([wire.OtherReaders(transfer_id, worker_ids)])
+                if relay:
                     depth = tree.get_depth(reader.worker_id)
                     reader.link.send_messages([wire.RedirectTransfer(transfer_id, relay, depth)])
                     return
@@ -183,6 +192,14 @@ class Sender:
             request.depth,
         )
         self._schedule_transfer(transfer)
+
+    def _watch_object(self, reader: Reader, request: wire.WatchObject) -> None:
+        if self._store.get_object(request.key):
+            reader.link.send_messages([wire.ObjectAvailable(request.transfer_id)])
+        elif (fetch := self._fetcher.get_fetch(request.key)) and (
+            len(fetch.end_callbacks) < MAX_WATCHER_COUNT
+        ):
+            fetch.end_callbacks.append(functools.partial(self._watch_object, reader, request))
 
     def _get_relayable_fetch(self, key: ObjectKey, reader_depth: int) -> ObjectFetch | None:
         fetch = self._fetcher.get_fetch(key)

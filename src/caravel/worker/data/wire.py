@@ -14,6 +14,8 @@ from caravel.worker.data.objects import ObjectKey
 KEEPALIVE_INTERVAL_S = 0.25
 # A transfer that has waited this long ranks with a new one whose key is 1 lower, so none starves.
 _SLACK_PER_KEY_UNIT_S = 3.0
+# With this depth, a source neither redirects the reader nor makes it wait for bytes.
+COMPLETE_COPY_DEPTH = -1
 
 
 class OpenTransfer(Message):
@@ -22,7 +24,7 @@ class OpenTransfer(Message):
     offset: int
     granted_size: int  # The source may send up to this offset.
     slack_s: float  # The transfer is due after this time. Only the order of due times matters.
-    depth: int  # The reader's depth among the relays. It is 0 if the source is the holder.
+    depth: int  # The reader's depth among the relays. It is 0 for a request to the holder.
     failed_relays: list[WorkerId]
 
 
@@ -36,6 +38,24 @@ class CloseTransfer(Message):
     """Cancels a transfer, or acknowledges one whose source must retain the pages until then."""
 
     transfer_id: int
+
+
+class WatchObject(Message):
+    """Asks for `ObjectAvailable`. There is no answer unless the recipient gets the whole object."""
+
+    transfer_id: int
+    key: ObjectKey
+
+
+class ObjectAvailable(Message):
+    transfer_id: int  # That of the `WatchObject`.
+
+
+class OtherReaders(Message):
+    """The holder's first answer for a large object: workers that have requested it earlier."""
+
+    transfer_id: int
+    worker_ids: list[WorkerId]
 
 
 class TransferData(Message):
@@ -54,8 +74,8 @@ class RedirectTransfer(Message):
     depth: int
 
 
-ReaderMessage = OpenTransfer | ExtendGrant | CloseTransfer
-SourceMessage = TransferData | ObjectMissing | RedirectTransfer
+ReaderMessage = OpenTransfer | ExtendGrant | CloseTransfer | WatchObject
+SourceMessage = TransferData | ObjectMissing | RedirectTransfer | OtherReaders | ObjectAvailable
 
 
 def is_bulk_size(size: int) -> bool:
