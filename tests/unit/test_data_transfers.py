@@ -108,7 +108,8 @@ async def test_urgent_input_overtakes_the_inputs_of_a_large_run(
         ]
         reader.plane.fetcher.meter.record_state = Mock()
         # With a measured rate this low, the window has its minimal size at any latency.
-        reader.plane.fetcher.meter._add_rate_sample(0.0, 1.0)
+        reader.plane.fetcher.meter.has_rate_sample = Mock(return_value=True)
+        reader.plane.fetcher.meter.rate = 1.0
         reader.plane.fetcher.meter.record_latency(0.1)
         result = reader.start_fetch(references, urgency_key=7.0)
         await wait_until_async(lambda: reader.counters.fetches, interval_s=0)

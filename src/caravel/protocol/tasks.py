@@ -44,7 +44,6 @@ class OutputReference(Record):
     source_run_id: RunId | None = None  # The run that stored the output, if that is another one.
     has_globals: bool = False  # See `TaskOutput`.
     is_unverified: bool = False  # Likewise.
-    copy_holders: tuple[WorkerId, ...] = ()  # Further sources. A hint that the leader adds.
     # The shard that stores the blob under a pin of `source_run_id`, if that is not the run's own.
     blob_shard_index: ShardIndex | None = None
     format_version: int = 0  # These two are those of `TaskOutput`.
