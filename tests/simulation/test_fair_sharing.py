@@ -51,7 +51,7 @@ def test_spreading_an_urgent_fan_out_shortens_the_small_run(monkeypatch):
 
     duration_s, idle_duration_s = measure_total_duration(), 2.0 * len(SEEDS)
     assert duration_s / idle_duration_s < MAX_MEAN_LAYERS_SLOWDOWN
-    monkeypatch.setattr(assignment, "_count_batch", lambda *_: SLOTS_PER_WORKER)
+    monkeypatch.setattr(assignment, "_count_free_slots", lambda *_: SLOTS_PER_WORKER)
     monkeypatch.setattr(policy, "MOVE_COST_FACTOR", 100.0)
     assert duration_s < measure_total_duration()
 

@@ -64,7 +64,7 @@ def test_input_that_was_prefetched_for_a_join_is_not_recomputed(system, input_co
     [leader] = system.shard.get_leaders()
     hints = leader.application.gateway.hints.get_run_hints(record.header.run_id)
     holders = {output.holder for output in record.outputs if output}
-    holders -= {record.assignments[0].owner, *hints.joins.collectors.values()}
+    holders -= {record.assignments[0].owner, *hints.homes.collectors.values()}
     system.workers[min(holders)].kill(closes_connections=True)
     measure_remaining_s(system, get_record)
     assert any(item.generation for item in get_record().outputs)

@@ -57,6 +57,23 @@ def test_slow_worker_gets_no_task_until_it_recovers(system, resource):
     assert count_executions(system, worker, shape, 0.2)[0] > 0
 
 
+def test_successors_leave_a_worker_that_has_become_slow(system):
+    get_record = submit_run(system, build_chains(FAST_SLOT_COUNT, 50), 0.2, "user")
+    system.clock.run_for(1)
+    worker = max(system.list_live_workers(), key=lambda x: len(x.scheduler.state.slot_holders))
+    worker.cpu_speed = 0.1
+    # The chains take 10 s, and one slow task 2 s. Those that stayed would take 90 s.
+    assert measure_duration_s(system, get_record) < 15
+
+
+def test_waiting_tasks_leave_a_worker_that_has_become_slow(system):
+    get_record = submit_run(system, [[]] * 12 * SLOT_COUNT, 0.3, "user")
+    system.clock.run_for(0.2)
+    system.list_live_workers()[0].cpu_speed = 0.1
+    # The fast workers need 4.8 s for all tasks. A second round of slow tasks would end after 6.3 s.
+    assert measure_duration_s(system, get_record) < 5.5
+
+
 def test_large_batch_still_uses_a_slow_worker(system):
     worker = system.list_live_workers()[0]
     worker.cpu_speed = 0.5

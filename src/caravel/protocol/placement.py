@@ -3,12 +3,14 @@
 from collections.abc import Iterable
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.structs import Message, Record
+from caravel.protocol.structs import FrozenRecord, Message, Record
 
 MAX_AVERAGED_SAMPLE_COUNT = 16
 IDLE_POOL_SHARE = 0.75  # A pool counts as idle if a larger share of a sample has no task.
 # A run is clearly more urgent than another if its `urgency_key` is lower by more than this.
 URGENCY_MARGIN = 0.4
+# A transfer costs this multiple of its duration: it delays others, and takes CPU time at both ends.
+LINK_WEIGHT = 8
 SLOW_WORKER_COST_S = 1.0  # It exceeds the cost of most moves, so a slow worker's tasks leave.
 
 
@@ -50,6 +52,17 @@ class InputSummary(Record):
     reader_count: int
 
 
+class GroupHint(FrozenRecord, frozen=True):
+    """What ties a ready task to the other tasks of its group."""
+
+    home: WorkerId | None = None
+    later_s: float = 0.0  # Its share of the slot time of its descendants in the group.
+    joined_size: float = 0.0  # Of the output that its chain gives to a join of the group.
+    # The group's tasks without an input from the group, if this is one of them. Otherwise 0.
+    first_task_count: int = 0
+    collected_size: int = 0  # Of the inputs that `home` has been told to fetch.
+
+
 class TaskProfile(Record):
     """What a task needs, and what moving it costs."""
 
@@ -59,7 +72,7 @@ class TaskProfile(Record):
     cpu_count: int = 1
     memory_size: int = 0
     excluded_worker_ids: tuple[WorkerId, ...] = ()
-    collector: WorkerId | None = None  # It has copies of the inputs.
+    group: GroupHint = GroupHint()
     is_restore: bool = False
     has_connected_holder: bool = False  # Of a restore, whose cause may then be a partition.
     is_fan_out: bool = False  # Its output has so many readers that several workers will fetch it.
@@ -71,7 +84,7 @@ class TaskHandle(Record):
     task_index: int
     epoch: int
     profile_index: int = 0  # Into the profiles of the same message.
-    join_index: int = -1  # The first join that depends on the task, or -1.
+    group_index: int = 0
 
 
 class Backlog(Record):
@@ -79,7 +92,7 @@ class Backlog(Record):
 
     urgency_key: float
     slot_count: int
-    work_s: float  # Slot time.
+    work_s: float  # Slot time, with their `GroupHint.later_s`.
 
 
 class MoveRequest(Record):
@@ -110,6 +123,9 @@ class Load(Message):
     start_delay_s: float = 0.0
     receive_rate: int = 0
     send_rate: int = 0
+    # For each of `slot_times_s`, or empty: its task's urgency key and `GroupHint.later_s`.
+    lanes: list[tuple[float, float]] = []
+    expected_size: int = 0  # Of the inputs that it will fetch, and that `transfer_s` omits.
 
     def estimate_slowness_cost_s(self, duration_s: float) -> float:
         """Return the extra cost of work that takes `duration_s` on the median worker."""

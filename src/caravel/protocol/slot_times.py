@@ -26,6 +26,11 @@ def add_tasks(slot_times_s: list[float], slot_count: int, work_s: float) -> None
 def estimate_slot_times(load: Load, urgency_key: float, is_owner: bool) -> list[float]:
     """Return when the worker's slots are free for a further task of a run with `urgency_key`."""
     slot_times_s, age_s = load.slot_times_s.copy(), load.age_s
+    if load.lanes:
+        for index, (lane_key, later_s) in enumerate(load.lanes):
+            if lane_key <= urgency_key + URGENCY_MARGIN:
+                slot_times_s[index] += later_s
+        slot_times_s.sort()
     later_backlogs = []
     for backlog in load.backlogs:
         if backlog.slot_count and backlog.urgency_key <= urgency_key + URGENCY_MARGIN:

@@ -10,7 +10,7 @@ from caravel.protocol.blob_pins import ShardIndex, build_pin_id
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId, build_output_blob_id
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_SUMMARIZED_INPUT_COUNT
 from caravel.protocol.output_forms import CommittedForm, Remainder
-from caravel.protocol.placement import InputSummary, TaskEstimate
+from caravel.protocol.placement import GroupHint, InputSummary, TaskEstimate
 from caravel.protocol.plan import ReturnedGraph, TaskTemplate
 from caravel.protocol.ranges import (
     MAX_DURATION_S,
@@ -117,8 +117,8 @@ class TaskSpec(Record):
     excluded_worker_ids: tuple[WorkerId, ...] = ()  # They failed or declined it. A placement hint.
     # The leader adds the remaining fields, which are hints too.
     estimate: TaskEstimate = msgspec.field(default_factory=TaskEstimate)
-    join_index: int = -1  # See `TaskHandle`.
-    collector: WorkerId | None = None  # See `TaskProfile`.
+    group_index: int = 0
+    group: GroupHint = GroupHint()
     successor_probability: float = 0.0  # That its commit makes a task ready.
     successor_share: float = 0.0  # Its successors, each divided among its uncommitted inputs.
     sibling_outputs: list[OutputReference] = []  # Other inputs of the joins that wait only for it.

@@ -95,6 +95,8 @@ class Delegation(Record):
     worker_id: WorkerId
     tasks: list[tuple[int, int]]  # (task_index, epoch)
     backlog: Backlog  # What the tasks add to that worker's load.
+    group_indices: list[int] = []  # The groups whose home it becomes.
+    input_size: int = 0  # The bytes that it will fetch for the tasks.
 
 
 class InputCopy(Record):
@@ -123,10 +125,12 @@ class RequestOffer(Message):
 
 
 class CollectInputs(Message):
-    """Subscribes to the inputs of a wide join, which the sender fetches as they commit."""
+    """The answer to `JoinOpened`: `collector` is the join's home, and will fetch `size` bytes."""
 
     run_id: RunId
     task_index: int
+    collector: WorkerId
+    size: int
 
 
 class HandOver(Message):
@@ -229,18 +233,22 @@ class OutputsConsumed(Message):
 
 
 class JoinInputsCommitted(Message):
-    """A waiting join reads `outputs`. The recipient collects it or owns its last input."""
+    """Waiting joins whose home is the recipient, such as `join_index`, read `outputs`."""
 
-    run_id: RunId
+    summary: RunSummary
+    join_index: int
     outputs: list[OutputReference]
-    last_input_index: int | None = None
+    reserved_size: int | None = None  # If set, the bytes to reserve for that join from now on.
 
 
-class WideJoinOpened(Message):
-    """The recipient holds or owns an input of a wide join, and may answer with `CollectInputs`."""
+class JoinOpened(Message):
+    """The recipient has committed an input of a join without a home, and chooses its collector."""
 
-    run_id: RunId
+    summary: RunSummary
     task_index: int
+    profile: TaskProfile  # Its inputs are the expected ones.
+    loads: list[Load]
+    recent_collectors: list[WorkerId]  # Of wide joins.
 
 
 class HoldersSuspected(Message):
@@ -328,7 +336,7 @@ StoreToWorker = (
     | ReadRunningTasks
     | Offer
     | HandOver
-    | WideJoinOpened
+    | JoinOpened
     | SpeedVerdict
     | ProbeLink
     | Redirect

@@ -69,6 +69,7 @@ class DelegationRelay:
                 returned_tasks += delegation.tasks
                 continue
             recipient.add_incoming_backlog(delegation.backlog)
+            recipient.load.expected_size += delegation.input_size
             for start in range(0, len(delegation.tasks), MAX_CLAIM_HANDLE_COUNT):
                 tasks = delegation.tasks[start : start + MAX_CLAIM_HANDLE_COUNT]
                 claims.unlogged_claims.append(

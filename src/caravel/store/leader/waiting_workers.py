@@ -77,7 +77,7 @@ class WaitingWorkers:
         key, loads = request.urgency_key, []
         max_wait_s = session.load_at + request.max_wait_s - time.monotonic()
         for peer in dict.fromkeys(peers):
-            if peer.load.has_no_urgent_backlog(key):
+            if session.load.is_slow or peer.load.has_no_urgent_backlog(key):
                 for load in session.list_peer_loads([peer]):
                     if estimate_slot_times(load, key, is_owner=False)[0] < max_wait_s:
                         loads.append(load)

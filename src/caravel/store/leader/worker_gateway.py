@@ -38,9 +38,8 @@ from caravel.store.leader.deferred_writes import DeferredWrites, announce_lost_w
 from caravel.store.leader.delegations import DelegationRelay
 from caravel.store.leader.directed_offers import DirectedOffers
 from caravel.store.leader.heartbeat_replies import build_ownership, list_output_corrections
-from caravel.store.leader.hints.joins import Outbox
 from caravel.store.leader.hints.run_hints import RunHints
-from caravel.store.leader.hints.shard_hints import ShardHints
+from caravel.store.leader.hints.shard_hints import Outbox, ShardHints
 from caravel.store.leader.log_budgets import LogBudgets
 from caravel.store.leader.offers import TaskOffers
 from caravel.store.leader.running_tasks import RunningTaskReader
@@ -335,15 +334,14 @@ class WorkerGateway:
             case SpeedReport():
                 self.speeds.handle_report(session, message)
             case Delegate():
+                self.hints.record_homes(message)
                 self._relay.relay_delegations(session, message)
             case RequestOffer():
                 self._return_tasks(session, message)
             case HandOver():
                 self.send_messages([(message.recipient, message)])
             case CollectInputs():
-                hints = self.hints.get_run_hints(message.run_id)
-                if hints and not session.load.is_slow:
-                    self.send_messages(hints.joins.add_collector(message.task_index, worker_id))
+                self.send_messages(self.hints.record_collector(message))
             case RequestPin():
                 grant_pin(self._batcher, session.connection, message)
             case RunningTasks():

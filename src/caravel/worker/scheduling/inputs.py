@@ -1,23 +1,17 @@
 """Requests inputs from the runner: those of queued tasks, and those of joins that are not ready."""
 
-from collections import Counter
-
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
-from caravel.protocol.placement import URGENCY_MARGIN
 from caravel.protocol.tasks import OutputReference
-from caravel.protocol.worker_messages import CollectInputs, JoinInputsCommitted, WideJoinOpened
+from caravel.protocol.worker_messages import JoinInputsCommitted
 from caravel.worker.scheduling.host import SchedulerHost
-from caravel.worker.scheduling.policy import compute_link_weight
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
-from caravel.worker.scheduling.tasks import FETCHING, QUEUED, RUNNABLE, RUNNING, LocalRun, LocalTask
+from caravel.worker.scheduling.tasks import FETCHING, QUEUED, RUNNABLE, LocalRun, LocalTask
 
 # A fetch is overdue after this time plus this multiple of its expected duration.
 MIN_FETCH_EXPIRY_S = 0.5
 FETCH_EXPIRY_FACTOR = 20
-# Wide joins that open together go to different workers, and so to different links.
-MIN_COLLECTION_INTERVAL_S = 2.0
 
 
 class InputRequests:
@@ -25,7 +19,6 @@ class InputRequests:
         self._state = state
         self._host = host
         self._runner = runner
-        self._next_collection_at = 0.0
 
     def can_prefetch(self, task: LocalTask, can_transfer: bool) -> bool:
         if can_transfer and not self._runner.is_memory_scarce():
@@ -49,14 +42,12 @@ class InputRequests:
         else:
             outputs = self._list_unrequested(run, spec.inputs)
             transfer_s = self._record_requests(run, outputs)
-            task.inputs_due_at, task.transfer_s = state.link_idle_at, transfer_s * bool(outputs)
+            task.inputs_due_at = state.link_idle_at
             expiry_s = MIN_FETCH_EXPIRY_S + FETCH_EXPIRY_FACTOR * transfer_s
             state.set_task_state(task, FETCHING, self._host.get_time() + expiry_s)
 
     def mark_runnable(self, task: LocalTask) -> None:
         self._state.set_task_state(task, RUNNABLE)
-        if task.spec.collector == self._state.worker_id:
-            self._next_collection_at = 0.0
 
     def fetch_lost_inputs(self, shard_index: int, holder_ids: list[WorkerId]) -> None:
         """Try each output of the released holders now, so that its restore overlaps the wait."""
@@ -72,47 +63,23 @@ class InputRequests:
     def collect_siblings(self, task: LocalTask) -> None:
         """Fetch the other inputs of the joins that wait only for the running `task`."""
         outputs, task.spec.sibling_outputs = task.spec.sibling_outputs, []
-        # A prefetch saves the task's duration at most, and it draws the join to this worker.
-        link_weight = compute_link_weight(task.run.tasks_per_slot)
-        if link_weight * self._estimate_excess_link_s(task, outputs) <= task.estimate.duration_s:
-            self._prefetch_outputs(task.run, outputs, task.run.urgency_key)
-
-    def _estimate_excess_link_s(self, task: LocalTask, outputs: list[OutputReference]) -> float:
-        """Return how much longer a join would fetch here than on the best holder of `outputs`."""
-        sizes: Counter[WorkerId | None] = Counter()
-        for output in outputs:
-            is_local = output.task_index in task.run.fetched_indices
-            sizes[self._state.worker_id if is_local else output.holder] += output.size_per_reader
-        local_size = sizes.pop(self._state.worker_id, 0) + task.estimate.output_size
-        return (max(sizes.values(), default=0) - local_size) / self._runner.get_link_rate()
-
-    def handle_wide_join(self, message: WideJoinOpened) -> None:
-        run = self._state.runs.get(message.run_id)
-        if (now := self._host.get_time()) < self._next_collection_at:
-            return
-        if run and not self._state.is_draining and not self._runner.is_memory_scarce():
-            self._next_collection_at = now + MIN_COLLECTION_INTERVAL_S
-            request = CollectInputs(run.run_id, message.task_index)
-            self._host.send_to_store(run.shard_index, request)
+        self._prefetch_outputs(task.run, outputs)
 
     def handle_join_inputs(self, message: JoinInputsCommitted) -> None:
-        run = self._state.runs.get(message.run_id)
-        if run is None or self._state.is_draining:
+        state, join_index = self._state, message.join_index
+        if state.is_draining:
             return
-        if message.last_input_index is None:
-            self._prefetch_outputs(run, message.outputs, run.urgency_key + URGENCY_MARGIN)
-        elif task := run.tasks.get(message.last_input_index):
-            task.spec.successor_probability = 1.0
-            task.spec.sibling_outputs += message.outputs
-            if task.state is RUNNING:
-                self.collect_siblings(task)
+        run = state.update_run(message.summary)
+        if message.reserved_size is not None:
+            state.collections.set_join(run.run_id, join_index, message.reserved_size)
+        size = sum([output.size for output in message.outputs])
+        state.collections.record_inputs(run.run_id, join_index, size)
+        self._prefetch_outputs(run, message.outputs)
 
-    def _prefetch_outputs(
-        self, run: LocalRun, outputs: list[OutputReference], urgency_key: float
-    ) -> None:
+    def _prefetch_outputs(self, run: LocalRun, outputs: list[OutputReference]) -> None:
         if outputs := self._list_unrequested(run, outputs):
             self._record_requests(run, outputs)
-            self._runner.prefetch_outputs(run.run_id, outputs, urgency_key)
+            self._runner.prefetch_outputs(run.run_id, outputs, run.urgency_key)
 
     def _list_unrequested(
         self, run: LocalRun, outputs: list[OutputReference]

@@ -17,8 +17,9 @@ MOVE_CHECK_INTERVAL_S = 0.05
 CORRECTION_DELAY_PER_SHARD_S = 0.02
 
 
-def _measure_slot_times(state: WorkerState, now: float) -> list[float]:
-    times_s: list[float] = []
+def _measure_slots(state: WorkerState, now: float) -> list[tuple[float, float, float]]:
+    """Return, per slot, its task's remaining time, urgency key and `GroupHint.later_s`."""
+    slots: list[tuple[float, float, float]] = []
     holder_count = len(state.slot_holders)
     for position, task in enumerate(state.slot_holders):
         estimate = task.estimate
@@ -33,27 +34,30 @@ def _measure_slot_times(state: WorkerState, now: float) -> list[float]:
         else:
             estimate.duration_s = max(estimate.duration_s, 2 * elapsed_s)
             time_s = estimate.duration_s - elapsed_s
-        times_s += [time_s] * task.slot_count
-    times_s += [0.0] * (state.slot_count - len(times_s))
-    return sorted(times_s)[-state.slot_count :]
+        slots += [(time_s, task.run.urgency_key, task.spec.group.later_s)] * task.slot_count
+    slots += [(0.0, 0.0, 0.0)] * (state.slot_count - len(slots))
+    return sorted(slots)[-state.slot_count :]
 
 
 def measure_load(state: WorkerState, now: float) -> Load:
     speed = state.speed
+    times_s, urgency_keys, later_times_s = zip(*_measure_slots(state, now), strict=True)
     return Load(
         state.worker_id,
         state.slot_count,
         state.memory_limit,
-        _measure_slot_times(state, now),
+        list(times_s),
         _list_successor_backlogs(state) + (_list_backlogs(state) if state.queue.first_runs else []),
         max(state.link_idle_at - now, 0.0),
-        state.outputs.stored_size,
+        state.outputs.stored_size + state.collections.reserved_size,
         _list_reservations(state, now) if state.finished_tasks else [],
         is_slow=bool(speed.slow_resources),
         cpu_factor=speed.cpu_factor,
         start_delay_s=state.start_delay_s,
         receive_rate=speed.receive_rate,
         send_rate=speed.send_rate,
+        lanes=list(zip(urgency_keys, later_times_s, strict=True)) if any(later_times_s) else [],
+        expected_size=state.collections.uncommitted_size,
     )
 
 
@@ -66,7 +70,7 @@ def _list_reservations(state: WorkerState, now: float) -> list[float]:
 def _list_successor_backlogs(state: WorkerState) -> list[Backlog]:
     """A report shares the write of a commit, whose slot is rarely free for long."""
     return [
-        Backlog(task.run.urgency_key, 1, task.estimate.duration_s)
+        Backlog(task.run.urgency_key, 1, task.spec.group.later_s or task.estimate.duration_s)
         for task in state.finished_tasks
         if task.state is REPORTING and task.spec.successor_probability == 1
     ]

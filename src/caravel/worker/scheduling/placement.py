@@ -1,13 +1,15 @@
 """Applies the policy to the tasks that this worker owns, and delegates those that should move."""
 
-import functools
 import itertools
 import math
 from collections.abc import Iterable, Sequence
 
-from caravel.protocol.identifiers import get_cpu_type
-from caravel.protocol.limits import MAX_CLAIM_HANDLE_COUNT
+from msgspec.structs import replace
+
+from caravel.protocol.identifiers import WorkerId, get_cpu_type
+from caravel.protocol.limits import MAX_CLAIM_HANDLE_COUNT, MAX_GROUP_WIDTH
 from caravel.protocol.placement import (
+    LINK_WEIGHT,
     URGENCY_MARGIN,
     Backlog,
     Load,
@@ -17,20 +19,23 @@ from caravel.protocol.placement import (
     is_mostly_idle,
     list_task_epochs,
 )
-from caravel.protocol.slot_times import add_tasks
+from caravel.protocol.slot_times import estimate_slot_times
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
 from caravel.protocol.transfer_limits import MAX_INPUT_COPY_SIZE, MIN_WIDE_DELEGATION_COUNT
-from caravel.protocol.worker_messages import CommandResult, Delegate, Delegation, Offer
-from caravel.worker.scheduling.assignment import (
-    MIN_SUBTREE_TASKS_PER_SLOT,
-    assign_handles,
-    count_surplus_tasks,
-    defragment_handles,
+from caravel.protocol.worker_messages import (
+    CollectInputs,
+    CommandResult,
+    Delegate,
+    Delegation,
+    JoinOpened,
+    Offer,
 )
+from caravel.worker.scheduling.assignment import assign_handles, count_surplus_tasks
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.memory import BUDGET_SHARE
 from caravel.worker.scheduling.policy import (
+    RETURN_WEIGHT,
     Candidate,
     CostModel,
     build_cost_model,
@@ -51,9 +56,6 @@ from caravel.worker.scheduling.tasks import (
 MAX_SCANNED_RUN_COUNT = 8
 # The tasks that move are chosen from the surplus at the end of a queue, and this many more.
 EXTRA_MOVABLE_TASK_COUNT = 32
-# A move wastes the bytes that were fetched for a task, so its wait must be this multiple of their
-# link time.
-FETCHED_TASK_WAIT_FACTOR = 20
 MAX_IDLE_COMMIT_LATENCY_S = 0.02
 
 
@@ -73,18 +75,36 @@ class Placer:
         state = self._state
         run = state.update_run(result.summary)
         specs = result.specs
-        if result.loads and (specs := [spec for spec in specs if spec.task_index not in run.tasks]):
+        if result.loads and (new_specs := [spec for spec in specs if self._must_place(run, spec)]):
             urgency_key = run.urgency_key
-            if all(map(is_expedited, specs)):  # They do not wait for their own run's backlogs.
+            if all(map(is_expedited, new_specs)):  # They do not wait for their own run's backlogs.
                 urgency_key -= 2 * URGENCY_MARGIN
             owner = self._build_owner(run, urgency_key)
-            placed_specs = self._substitute_queued_tasks(run, specs, owner) if owner else specs
             peers = self._list_candidates(run, result.loads, urgency_key)
-            moved_indices = self._place_specs(run, placed_specs, peers, owner)
-            for task_index in moved_indices & run.tasks.keys():
-                self.remove_task(run.tasks[task_index])
+            profiles = [_build_profile(run, spec, spec.group.home) for spec in new_specs]
+            moved_indices = self._place_specs(run, new_specs, profiles, peers, owner)
             specs = [spec for spec in specs if spec.task_index not in moved_indices]
+        if result.loads:
+            specs = [spec for spec in specs if spec.task_index not in run.tasks]
         self._add_tasks(run, specs, is_pinned=False)
+
+    def choose_collector(self, message: JoinOpened) -> None:
+        """Give a join, whose first input this worker has committed, the home that collects them."""
+        run, profile = self._state.update_run(message.summary), message.profile
+        owner, cost_model = self._build_owner(run, run.urgency_key), self._build_cost_model(run)
+        candidates = [owner, *self._list_candidates(run, message.loads, run.urgency_key)]
+        collector = min(
+            [candidate for candidate in candidates if candidate and candidate.can_run(profile)],
+            key=lambda candidate: candidate.estimate_collection_s(
+                profile, candidate.load.worker_id in message.recent_collectors, cost_model
+            ),
+            default=None,
+        )
+        if collector:
+            worker_id = collector.load.worker_id
+            size = sum([item.size for item in profile.inputs if item.holder != worker_id])
+            choice = CollectInputs(run.run_id, message.task_index, worker_id, size)
+            self._host.send_to_store(run.shard_index, choice)
 
     def accept_delegation(self, result: CommandResult) -> None:
         """Queue the tasks that a worker, possibly this one, has placed here."""
@@ -128,7 +148,8 @@ class Placer:
             if len(recipients) == part_size and is_rest_wide:
                 self._send_delegations(run, list(recipients), is_pinned)
                 for item in recipients:
-                    item.handles, item.backlog = [], Backlog(run.urgency_key, 0, 0.0)
+                    item.handles, item.group_indices = [], []
+                    item.backlog = Backlog(run.urgency_key, 0, 0.0)
                 recipients.clear()
                 part_size *= 2
 
@@ -142,37 +163,41 @@ class Placer:
 
     def build_move_request(self, load: Load, shard_index: int) -> MoveRequest | None:
         """Return None unless one of the shard's queued tasks would cost less on an idle peer."""
-        slot_times_s, now = load.slot_times_s.copy(), self._host.get_time()
+        now, queued_backlogs = self._host.get_time(), list[Backlog]()
         for run in itertools.islice(self._state.queue.iterate_runs(), MAX_SCANNED_RUN_COUNT):
             slot_count = run.queued_slot_count
             task_s = run.estimate_queued_work_s() / slot_count
-            if slot_count > 1:
-                add_tasks(slot_times_s, slot_count - 1, (slot_count - 1) * task_s)
-            if run.shard_index == shard_index and (wait_s := slot_times_s[0]):
+            # The last task of the run waits for the others, and for the runs before it.
+            backlog = Backlog(-math.inf, slot_count - 1, (slot_count - 1) * task_s)
+            queued_backlogs.append(backlog)
+            if run.shard_index == shard_index:
+                own_load = replace(load, backlogs=queued_backlogs)
+                wait_s = estimate_slot_times(own_load, run.urgency_key, is_owner=True)[0]
+            if run.shard_index == shard_index and (wait_s or load.is_slow):
                 tasks = list(itertools.islice(reversed(run.queued_tasks), load.slot_count))
                 for task in tasks:
                     if task.start_due_at == math.inf:
                         task.start_due_at = now + wait_s
                 wait_s = max(wait_s, _measure_overdue_s(tasks, now))
-                tasks = [task for task in tasks if _is_movable(task, wait_s)]
-                if tasks:
+                wait_s += load.estimate_slowness_cost_s(task_s)
+                if tasks := [task for task in tasks if not task.is_pinned]:
                     cost_model = self._build_cost_model(run)
-                    size = min(self._measure_local_size(run, task.spec) for task in tasks)
-                    link_s = size / cost_model.link_rate
-                    wait_s -= cost_model.link_weight * link_s + 2 * cost_model.move_s
-                    if wait_s > link_s + cost_model.move_s:
+                    link_s = min(map(self._measure_move_size, tasks)) / cost_model.link_rate
+                    wait_s -= link_s + 2 * cost_model.move_s
+                    if wait_s > cost_model.move_s:
                         return MoveRequest(run.urgency_key, slot_count, wait_s)
-            add_tasks(slot_times_s, 1, task_s)
+            backlog.slot_count, backlog.work_s = slot_count, slot_count * task_s
         return None
 
     def move_waiting_tasks(self, shard_index: int, loads: list[Load]) -> bool:
         """Return whether one of the shard's queued tasks moved to a worker of `loads`."""
-        previous_count = self.delegation_count
+        previous_count, is_slow = self.delegation_count, bool(self._state.speed.slow_resources)
         for run in list(itertools.islice(self._state.queue.iterate_runs(), MAX_SCANNED_RUN_COUNT)):
             if run.shard_index == shard_index:
-                self._move_queued_tasks(
-                    run, [x for x in loads if x.has_no_urgent_backlog(run.urgency_key)]
-                )
+                peer_loads = [
+                    x for x in loads if is_slow or x.has_no_urgent_backlog(run.urgency_key)
+                ]
+                self._move_queued_tasks(run, peer_loads)
         return self.delegation_count > previous_count
 
     def move_deferred_tasks(self, loads: list[Load]) -> None:
@@ -220,9 +245,13 @@ class Placer:
         last_tasks = itertools.islice(
             reversed(run.queued_tasks), surplus_count + EXTRA_MOVABLE_TASK_COUNT
         )
-        tasks = [task for task in last_tasks if _is_movable(task, owner.estimate_wait_s())]
-        tasks.sort(key=lambda task: self._measure_local_size(run, task.spec))
-        del tasks[surplus_count:]
+        tasks = [task for task in last_tasks if not task.is_pinned]
+        tasks.sort(key=self._measure_move_size)
+        # A group that has not started moves as a whole.
+        group_indices = {x.spec.group_index for x in tasks[:surplus_count] if self._is_unbound(x)}
+        tasks[surplus_count:] = [
+            task for task in tasks[surplus_count:] if task.spec.group_index in group_indices
+        ]
         if not tasks:
             return
         # The policy sees this worker without the tasks, and may assign them to it again.
@@ -230,72 +259,82 @@ class Placer:
         backlog.slot_count -= sum([task.slot_count for task in tasks])
         backlog.work_s -= len(tasks) * task_work_s
         owner = Candidate(load, run.urgency_key, run.fetched_indices, is_owner=True)
-        specs = [task.spec for task in reversed(tasks)]
-        for task_index in self._place_specs(run, specs, peers, owner):
+        tasks.sort(key=lambda task: task.spec.task_index)
+        self._move_tasks(run, tasks, peers, owner)
+
+    def _move_tasks(
+        self, run: LocalRun, tasks: list[LocalTask], peers: list[Candidate], owner: Candidate | None
+    ) -> None:
+        specs, profiles = [task.spec for task in tasks], list(map(self._build_move_profile, tasks))
+        for task_index in self._place_specs(run, specs, profiles, peers, owner):
             self.remove_task(run.tasks[task_index])
 
     def _has_cheaper_peer(self, run: LocalRun, load: Load, peers: list[Candidate]) -> bool:
         """Return whether the last queued task with the fewest bytes here costs less on a peer."""
         last_tasks = itertools.islice(reversed(run.queued_tasks), EXTRA_MOVABLE_TASK_COUNT)
-        specs = [task.spec for task in last_tasks]
-        spec = min(specs, key=functools.partial(self._measure_local_size, run))
-        arguments = _build_profile(run, spec), spec.epoch, self._build_cost_model(run)
+        task = min(last_tasks, key=self._measure_move_size)
         owner = Candidate(load, run.urgency_key, run.fetched_indices, is_owner=True)
+        home, task_count = (None, load.slot_count) if self._is_unbound(task) else (owner, 1)
+        profile, cost_model = self._build_move_profile(task), self._build_cost_model(run)
+        arguments = profile, task_count, home, task.spec.epoch, cost_model
         owner_cost_s = owner.estimate_cost_s(*arguments)
         return any(peer.estimate_cost_s(*arguments) < owner_cost_s for peer in peers)
 
-    def _substitute_queued_tasks(
-        self, run: LocalRun, specs: list[TaskSpec], owner: Candidate
-    ) -> list[TaskSpec]:
-        """Replace each of `specs` that should stay with its inputs by a task that is queued here.
+    def _must_place(self, run: LocalRun, spec: TaskSpec) -> bool:
+        """A task that is ready at its home stays there without a decision."""
+        state = self._state
+        return spec.task_index not in run.tasks and (
+            spec.group.home != state.worker_id
+            or bool(state.speed.slow_resources or spec.excluded_worker_ids)
+            or state.is_draining
+            or not state.can_run(spec)
+        )
 
-        Either one shortens this worker's queue alike if it moves.
-        """
-        measure_size = functools.partial(self._measure_local_size, run)
-        if not run.queued_tasks or not any(map(measure_size, specs)):
-            return specs
-        last_tasks = itertools.islice(reversed(run.queued_tasks), EXTRA_MOVABLE_TASK_COUNT)
-        wait_s = owner.estimate_wait_s()
-        substitutes = [task.spec for task in last_tasks if _is_movable(task, wait_s)]
-        substitutes.sort(key=measure_size)
-        placed_specs = specs.copy()
-        for position, spec in enumerate(specs):
-            can_stay = self._state.can_run(spec) and not spec.excluded_worker_ids
-            if substitutes and can_stay and not is_expedited(spec):
-                local_size = measure_size(spec)
-                remote_size = sum([output.size_per_reader for output in spec.inputs]) - local_size
-                if local_size - remote_size > measure_size(substitutes[0]):
-                    placed_specs[position] = substitutes.pop(0)
-        return placed_specs
+    def _is_unbound(self, task: LocalTask) -> bool:
+        """Return whether the task's group has its home here, and nothing yet that keeps it here."""
+        spec = task.spec
+        return (
+            spec.group.first_task_count > 0
+            and spec.group.home in (None, self._state.worker_id)
+            and spec.group_index not in task.run.started_group_indices
+        )
 
-    def _measure_local_size(self, run: LocalRun, spec: TaskSpec) -> int:
-        worker_id, fetched_indices = self._state.worker_id, run.fetched_indices
-        return sum(
+    def _build_move_profile(self, task: LocalTask) -> TaskProfile:
+        home = None if self._is_unbound(task) else self._state.worker_id
+        profile = _build_profile(task.run, task.spec, home)
+        profile.group = replace(profile.group, first_task_count=0, collected_size=0)
+        return profile
+
+    def _measure_move_size(self, task: LocalTask) -> float:
+        """Return the weighted bytes that a move of `task` would add, at least."""
+        worker_id, fetched_indices = self._state.worker_id, task.run.fetched_indices
+        size = sum(
             [
-                output.size_per_reader
-                for output in spec.inputs
+                output.size // min(output.reader_count, MAX_GROUP_WIDTH)
+                for output in task.spec.inputs
                 if output.holder == worker_id or output.task_index in fetched_indices
             ]
         )
+        joined_size = 0.0 if self._is_unbound(task) else task.spec.group.joined_size
+        return LINK_WEIGHT * size + RETURN_WEIGHT * joined_size
 
     def _move_deferred_tasks(self, run: LocalRun, loads: list[Load]) -> None:
         for peer in self._list_candidates(run, loads, run.urgency_key):
             free_size = BUDGET_SHARE * peer.load.memory_limit - peer.load.stored_size
-            specs: list[TaskSpec] = []
+            tasks: list[LocalTask] = []
             for task in self._state.deferred_tasks.get(run, ()):
                 free_size -= task.estimate.output_size
-                if free_size < 0 or len(specs) >= peer.slot_times_s.count(0.0):
+                if free_size < 0 or len(tasks) >= peer.slot_times_s.count(0.0):
                     break
-                specs.append(task.spec)
-            for task_index in self._place_specs(run, specs, [peer], None):
-                self.remove_task(run.tasks[task_index])
+                tasks.append(task)
+            self._move_tasks(run, tasks, [peer], None)
 
     def _build_cost_model(self, run: LocalRun, is_pool_idle: bool = False) -> CostModel:
         state, link_rate = self._state, self._runner.get_link_rate()
         latency_s, start_delay_s = state.commit_latencies_s[run.shard_index], state.start_delay_s
         if is_pool_idle:  # Both were measured under a load that has ended.
             latency_s, start_delay_s = min(latency_s, MAX_IDLE_COMMIT_LATENCY_S), 0.0
-        return build_cost_model(link_rate, latency_s, run.tasks_per_slot, start_delay_s)
+        return build_cost_model(link_rate, latency_s, start_delay_s)
 
     def _build_owner(self, run: LocalRun, urgency_key: float) -> Candidate | None:
         if self._state.is_draining:
@@ -313,22 +352,19 @@ class Placer:
         self,
         run: LocalRun,
         specs: Sequence[TaskSpec],
+        profiles: list[TaskProfile],
         peers: list[Candidate],
         owner: Candidate | None,
     ) -> set[int]:
         """Delegate the tasks that the policy assigns to `peers`, and return their indices."""
         handles = [
-            TaskHandle(spec.task_index, spec.epoch, position, spec.join_index)
+            TaskHandle(spec.task_index, spec.epoch, position, spec.group_index)
             for position, spec in enumerate(specs)
         ]
-        profiles = [_build_profile(run, spec) for spec in specs]
         candidates = [*peers, owner] if owner else peers
         cost_model = self._build_cost_model(run)
         self._exclude_other_cpu_types(profiles, peers)
         assign_handles(handles, profiles, candidates, owner, cost_model)
-        is_wide_run = run.tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT
-        if owner and is_wide_run and all(profile == profiles[0] for profile in profiles):
-            defragment_handles(handles, [owner, *peers])
         self._send_delegations(run, peers)
         return {handle.task_index for peer in peers for handle in peer.handles}
 
@@ -348,7 +384,8 @@ class Placer:
         for candidate in candidates:
             if candidate.handles:
                 worker_id, tasks = candidate.load.worker_id, list_task_epochs(candidate.handles)
-                delegations.append(Delegation(worker_id, tasks, candidate.backlog))
+                hints = candidate.backlog, candidate.group_indices, candidate.missing_size
+                delegations.append(Delegation(worker_id, tasks, *hints))
                 # Another run may be placed with the same sample.
                 candidate.load.backlogs.append(candidate.backlog)
                 if candidate.input_indices:
@@ -371,11 +408,7 @@ def _measure_overdue_s(tasks: Iterable[LocalTask], now: float) -> float:
     return max(now - min([task.start_due_at for task in tasks]), 0.0)
 
 
-def _is_movable(task: LocalTask, wait_s: float) -> bool:
-    return not task.is_pinned and FETCHED_TASK_WAIT_FACTOR * task.transfer_s < wait_s
-
-
-def _build_profile(run: LocalRun, spec: TaskSpec) -> TaskProfile:
+def _build_profile(run: LocalRun, spec: TaskSpec, home: WorkerId | None) -> TaskProfile:
     estimate = run.estimates.get(spec.estimate.template_index, spec.estimate)
     return TaskProfile(
         estimate.duration_s,
@@ -384,6 +417,6 @@ def _build_profile(run: LocalRun, spec: TaskSpec) -> TaskProfile:
         spec.template.cpu_count,
         spec.template.memory_size,
         tuple(spec.excluded_worker_ids),
-        spec.collector,
+        spec.group if home == spec.group.home else replace(spec.group, home=home),
         is_restore=spec.expected_digest is not None,
     )

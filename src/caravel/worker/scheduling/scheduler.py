@@ -9,6 +9,7 @@ from caravel.protocol.worker_messages import (
     HandOver,
     HoldersSuspected,
     JoinInputsCommitted,
+    JoinOpened,
     Offer,
     OutputsConsumed,
     OutputsMoved,
@@ -16,7 +17,6 @@ from caravel.protocol.worker_messages import (
     PeerLoads,
     RequestHeartbeat,
     StoreToWorker,
-    WideJoinOpened,
 )
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
@@ -66,6 +66,8 @@ class Scheduler:
         # A command may append a heartbeat, which reorders `runs_by_shard`.
         runs = list(self.state.runs_by_shard[shard_index].values())
         self.dispatcher.restores.repeat_reports(runs)
+        for run in runs:  # A new leader knows no collectors.
+            self.state.collections.remove_run(run.run_id)
         self._heartbeats.send_heartbeat(shard_index)
 
     def handle_store_message(self, shard_index: int, message: StoreToWorker) -> None:
@@ -101,8 +103,8 @@ class Scheduler:
             self.dispatcher.inputs.fetch_lost_inputs(shard_index, message.worker_ids)
         elif type(message) is RequestHeartbeat:
             self._heartbeats.send_heartbeat(shard_index)
-        elif type(message) is WideJoinOpened:
-            self.dispatcher.inputs.handle_wide_join(message)
+        elif type(message) is JoinOpened:
+            self.placer.choose_collector(message)
         elif type(message) is OutputsMoved and (run := self.state.runs.get(message.run_id)):
             self.dispatcher.restores.handle_outputs_moved(run, message.outputs)
         self._advance()

@@ -7,6 +7,7 @@ from caravel.protocol.identifiers import RunId, WorkerId, get_shard_index
 from caravel.protocol.placement import RunSummary
 from caravel.protocol.speeds import WorkerSpeed
 from caravel.protocol.tasks import TaskSpec
+from caravel.worker.scheduling.collections import Collections
 from caravel.worker.scheduling.memory import OutputBudget
 from caravel.worker.scheduling.policy import count_slots, is_expedited
 from caravel.worker.scheduling.queue import TaskQueue, get_task_order, insert_sorted, remove_sorted
@@ -52,6 +53,7 @@ class WorkerState:
         self.task_counts: Counter[int] = Counter()  # By shard index.
         self.queue = TaskQueue()
         self.outputs = OutputBudget(slot_count, memory_limit)
+        self.collections = Collections()
         self.reporting_slot_count = 0  # Those that the tasks in state `REPORTING` have held.
         self.slot_holders: dict[LocalTask, None] = {}
         # Each has left a slot that is still free, and has a successor. Oldest first.
@@ -109,6 +111,7 @@ class WorkerState:
         for task in list(run.tasks.values()):
             self.set_task_state(task, ABSENT)
         self.outputs.remove_run(run)
+        self.collections.remove_run(run.run_id)
         run.blocked_tasks.clear()
         self.finished_tasks = [task for task in self.finished_tasks if task.run is not run]
         del self.runs[run.run_id], self.runs_by_shard[run.shard_index][run.run_id]
@@ -151,6 +154,8 @@ class WorkerState:
             is_pinned,
         )
         self.task_counts[run.shard_index] += 1
+        if self.collections.reserved_size:
+            self.collections.remove_join(run.run_id, spec.task_index)
         for finished_task in self.finished_tasks:
             if finished_task.run is run:  # From now on, `task` reserves that slot.
                 self.finished_tasks.remove(finished_task)
@@ -173,6 +178,7 @@ class WorkerState:
                 self.unreserved_memory_size += task.spec.template.memory_size
         elif state in SLOT_STATES:
             self.slot_holders[task] = None
+            run.started_group_indices.add(task.spec.group_index)
             self.free_slot_count -= task.cpu_count
             if len(self.finished_tasks) > self.free_slot_count:
                 self._trim_finished_tasks(run)

@@ -86,6 +86,7 @@ class LocalRun:
     # fetch. Evictions are not tracked.
     fetched_indices: set[int] = field(default_factory=set)
     peer_indices: dict[WorkerId, set[int]] = field(default_factory=dict)
+    started_group_indices: set[int] = field(default_factory=set)  # A task of each has run here.
     # By task index: the outputs that a task has yet to read, and those expected of admitted tasks.
     output_sizes: dict[int, int] = field(default_factory=dict)
     stored_size: int = 0  # Their sum.
@@ -113,8 +114,10 @@ class LocalRun:
         return self.urgency_key + URGENCY_MARGIN < other.urgency_key
 
     def estimate_queued_work_s(self) -> float:
-        first, last = self.queued_tasks[0].estimate, self.queued_tasks[-1].estimate
-        return self.queued_slot_count * (first.duration_s + last.duration_s) / 2
+        first, last = self.queued_tasks[0], self.queued_tasks[-1]
+        later_s = first.spec.group.later_s + last.spec.group.later_s
+        duration_s = first.estimate.duration_s + last.estimate.duration_s
+        return self.queued_slot_count * (duration_s + later_s) / 2
 
 
 class LocalTask(msgspec.Struct, eq=False):
@@ -132,7 +135,6 @@ class LocalTask(msgspec.Struct, eq=False):
     run_wait_at: float = -math.inf  # See `RunnerListener.handle_run_wait`.
     start_due_at: float = math.inf  # By the first estimate of its wait for a slot.
     inputs_due_at: float = 0.0
-    transfer_s: float = 0.0  # The link time of the inputs that it was the first to request.
     missing_indices: set[int] | None = None
     output: TaskOutput | None = None
 

@@ -3,15 +3,15 @@
 from collections import defaultdict
 
 from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.limits import MAX_NARROW_DEGREE
 from caravel.protocol.tasks import OutputReference
-from caravel.protocol.worker_messages import HandOver
-from caravel.store.leader.hints.joins import MAX_NARROW_JOIN_INPUT_COUNT, Outbox
+from caravel.protocol.worker_messages import HandOver, StoreToWorker
 from caravel.store.runs.run import ActiveRun
 
 
 def list_adoption_requests(
     run: ActiveRun, collectors: dict[int, WorkerId], holder: WorkerId
-) -> Outbox:
+) -> list[tuple[WorkerId, StoreToWorker]]:
     """An adoption takes one log round and a restore starts after two, so a copy cancels it."""
     requests: defaultdict[WorkerId, list[OutputReference]] = defaultdict(list)
     for task_index in run.record.assignments:
@@ -27,7 +27,7 @@ def list_adoption_requests(
 
 def _find_last_input_owner(run: ActiveRun, join_index: int) -> WorkerId | None:
     """The owner of a narrow join's only uncommitted input prefetches the other inputs."""
-    if run.graph.count_inputs(join_index) > MAX_NARROW_JOIN_INPUT_COUNT:
+    if run.graph.count_inputs(join_index) > MAX_NARROW_DEGREE:
         return None
     indices = [index for index in run.get_inputs(join_index) if run.record.outputs[index] is None]
     assignment = run.record.assignments.get(indices[0]) if len(indices) == 1 else None

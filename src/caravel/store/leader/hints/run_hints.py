@@ -5,11 +5,13 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 
+from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_PRIORITY
-from caravel.protocol.placement import RunSummary, TaskEstimate
+from caravel.protocol.placement import GroupHint, RunSummary, TaskEstimate
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import MemoryNeed
-from caravel.store.leader.hints.joins import MAX_SIBLING_READER_COUNT, JoinNotices
+from caravel.store.leader.hints.groups import RunGroups
+from caravel.store.leader.hints.homes import RunHomes
 from caravel.store.leader.hints.urgency import UserBacklog, compute_urgency_key
 from caravel.store.runs.run import ActiveRun
 
@@ -35,11 +37,11 @@ class RunHints:
     ) -> None:
         self.run = run
         self.backlog = backlog
-        self.joins = JoinNotices(run)
+        self.groups = RunGroups(run.graph)
+        self.homes = RunHomes(run, self.groups, self.estimate_output_size)
         self.estimates: list[TaskEstimate] = []  # By template index.
         self.work_s = 0.0  # The slot time of the uncommitted tasks.
         self.heights: list[int] = []  # By task index: the tasks on the longest path after it.
-        self.join_indices: list[int] = []  # See `TaskHandle.join_index`.
         self.is_chained = bytearray()  # By task index: it is the only input of its only successor.
         self.has_resource_needs = False
         self.stages_per_task = 1 / (LOOKAHEAD_TASKS_PER_SLOT * count_pool_slots())
@@ -76,7 +78,7 @@ class RunHints:
             self._template_works_s.append(0.0)
             self.has_resource_needs |= template.cpu_count > 1 or template.memory_size > 0
         self.heights += [0] * (task_count - start)
-        self.join_indices += [-1] * (task_count - start)
+        self.groups.add_tasks(range(start, task_count))
         self.is_chained += bytes(task_count - start)
         self._index_tasks(range(start, task_count))
         self._position_returned_tasks(range(max(start, record.plan.task_count), task_count))
@@ -101,10 +103,8 @@ class RunHints:
             self.positions.update({index: start + i * step for i, index in enumerate(indices)})
 
     def _index_tasks(self, task_indices: range) -> None:
-        heights, join_indices, counts = self.heights, self.join_indices, self._height_counts
+        heights, counts = self.heights, self._height_counts
         graph, outputs = self.run.graph, self.run.record.outputs
-        # A task is a join if two of its inputs have few readers.
-        first_successors: dict[int, int] = {}
         for index in reversed(task_indices):
             height = 0
             if successors := graph.get_successors(index):
@@ -114,18 +114,32 @@ class RunHints:
                     self.is_chained[index] = graph.count_inputs(successor) == 1
                 else:
                     height = heights[index] = max(map(heights.__getitem__, successors)) + 1
-                if len(successors) <= MAX_SIBLING_READER_COUNT:
-                    first_successors[index] = successor
             if outputs[index] is None:
                 while height >= len(counts):
                     counts.append(0)
                     self._path_templates.append(graph.get_template_index(index))
                     self._path_template_counts[self._path_templates[-1]] += 1
                 counts[height] += 1
-        input_counts = Counter(first_successors.values())
-        for index, successor in first_successors.items():
-            is_join = input_counts[successor] > 1
-            join_indices[index] = successor if is_join else join_indices[successor]
+
+    def estimate_output_size(self, task_index: int) -> float:
+        if output := self.run.record.outputs[task_index]:
+            return output.size
+        return self.estimates[self.run.get_template_index(task_index)].output_size
+
+    def build_group_hint(self, task_index: int, home: WorkerId | None) -> GroupHint:
+        groups, homes = self.groups, self.homes
+        joined_index, first_task_count = groups.joined_indices[task_index], 0
+        if not groups.local_input_counts[task_index]:
+            first_task_count = groups.first_task_counts[groups.group_indices[task_index]]
+        # The later tasks' functions have mostly not run, so the run's mean stands for them.
+        mean_duration_s = self.work_s / max(self.run.remaining_task_count, 1)
+        return GroupHint(
+            home,
+            groups.later_counts[task_index] * mean_duration_s,
+            self.estimate_output_size(joined_index) if joined_index >= 0 else 0.0,
+            first_task_count,
+            homes.measure_collected_size(task_index) if task_index in homes.collectors else 0,
+        )
 
     def record_commit(self, task_index: int, duration_s: float, output_size: int) -> TaskEstimate:
         estimate = self.estimates[self.run.get_template_index(task_index)]

@@ -1,19 +1,33 @@
 """Adds estimates, queue order and samples of loads to the messages of the run state machine."""
 
 import functools
-import operator
 from collections import deque
 
 from xxhash import xxh3_64_intdigest
 
 from caravel.protocol import limits
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
-from caravel.protocol.placement import Load, TaskEstimate, TaskHandle, TaskProfile, is_mostly_idle
+from caravel.protocol.placement import (
+    GroupHint,
+    InputSummary,
+    Load,
+    TaskEstimate,
+    TaskHandle,
+    TaskProfile,
+    is_mostly_idle,
+)
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import summarize_inputs
-from caravel.protocol.worker_messages import CommandResult, Offer
+from caravel.protocol.worker_messages import (
+    CollectInputs,
+    CommandResult,
+    Delegate,
+    JoinInputsCommitted,
+    JoinOpened,
+    Offer,
+    StoreToWorker,
+)
 from caravel.store.leader.hints.copies import list_adoption_requests
-from caravel.store.leader.hints.joins import Outbox
 from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.urgency import UserBacklogs
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
@@ -23,10 +37,12 @@ from caravel.store.runs.usage import get_uncommitted_slot_s
 # Until a function has run. Spreading short tasks costs less than keeping long ones together.
 INITIAL_ESTIMATE = TaskEstimate(duration_s=0.3)
 
-_get_holder = operator.attrgetter("holder")
 MIN_FAN_OUT_READER_COUNT = 32
 MAX_SPREAD_TASKS_PER_WORKER = 4  # A larger offer reaches most workers anyway.
-MAX_IDLE_COLLECTOR_COUNT = 8
+MAX_RECENT_COLLECTOR_COUNT = 2
+COLLECTOR_SAMPLE_SIZE = 8
+
+Outbox = list[tuple[WorkerId, StoreToWorker]]
 
 
 class ShardHints:
@@ -36,7 +52,8 @@ class ShardHints:
         self._registry = registry
         self._runs: dict[RunId, RunHints] = {}
         self._priors: dict[BlobId, TaskEstimate] = {}  # By function, with one sample per run.
-        self._idle_collectors: deque[WorkerId] = deque(maxlen=MAX_IDLE_COLLECTOR_COUNT)
+        # Of the wide joins of the latest finished runs, unless they have become collectors again.
+        self._recent_collectors: deque[WorkerId] = deque(maxlen=MAX_RECENT_COLLECTOR_COUNT)
 
     def get_run_hints(self, run_id: RunId) -> RunHints | None:
         """Return None for a finished run."""
@@ -58,7 +75,7 @@ class ShardHints:
     def remove_run(self, run_id: RunId) -> None:
         if hints := self._runs.pop(run_id, None):
             header = hints.run.record.header
-            self._idle_collectors.extend(dict.fromkeys(hints.joins.collectors.values()))
+            self._recent_collectors.extend(hints.homes.wide_collectors)
             work_s = hints.finished_work_s + get_uncommitted_slot_s(hints.run.record)
             usage_s = work_s / self._registry.count_pool_slots(hints.run.record)
             self.backlogs.remove_run(header.user, header.pool, hints.work_s, usage_s)
@@ -67,9 +84,9 @@ class ShardHints:
         """Return the requests to adopt the released worker's outputs."""
         outbox: Outbox = []
         for hints in self._runs.values():
-            hints.joins.remove_collector(worker_id)
+            hints.homes.remove_worker(worker_id)
             if worker_id in hints.run.record.released_holders:
-                outbox += list_adoption_requests(hints.run, hints.joins.collectors, worker_id)
+                outbox += list_adoption_requests(hints.run, hints.homes.collectors, worker_id)
         return outbox
 
     def record_commit(self, hints: RunHints, task_index: int, outbox: Outbox) -> None:
@@ -84,8 +101,51 @@ class ShardHints:
             template = hints.run.get_template(task_index)
             prior = self._priors.setdefault(template.function_blob_id, TaskEstimate())
             prior.add_sample(commit.duration_s, output.size)
-        if output.holder:
-            hints.joins.announce_output(output, output.holder, self._idle_collectors, outbox)
+        collector = hints.homes.record_commit(task_index, commit.worker_id)
+        if collector and collector != commit.worker_id:
+            outbox.append((collector, JoinInputsCommitted(hints.get_summary(), task_index, [], 0)))
+        if output.holder and not hints.is_chained[task_index]:
+            routes, opened_indices = hints.homes.route_output(output)
+            for home, (join_index, outputs) in routes.items():
+                message = JoinInputsCommitted(hints.get_summary(), join_index, [*outputs.values()])
+                outbox.append((home, message))
+            if opened_indices and (session := self._registry.sessions.get(commit.worker_id)):
+                for join_index in opened_indices:
+                    outbox.append((commit.worker_id, self._open_join(hints, join_index, session)))
+
+    def _open_join(self, hints: RunHints, join_index: int, session: WorkerSession) -> JoinOpened:
+        inputs = hints.homes.summarize_expected_inputs(join_index)
+        profile = _build_profile(
+            hints, join_index, inputs, hints.build_group_hint(join_index, None)
+        )
+        is_wide = hints.run.graph.count_inputs(join_index) > limits.MAX_NARROW_DEGREE
+        recent_ids = list(self._recent_collectors) if is_wide else []
+        peer_ids = recent_ids + [item.holder for item in inputs if item.holder]
+        peers = self._list_holders(session, peer_ids)
+        peers += session.group.sample_fast_sessions(COLLECTOR_SAMPLE_SIZE)
+        loads = session.list_peer_loads(peers)
+        return JoinOpened(hints.get_summary(), join_index, profile, loads, recent_ids)
+
+    def record_collector(self, message: CollectInputs) -> Outbox:
+        """Record a worker's choice, and tell the collector about the inputs that exist."""
+        hints, join_index = self.get_run_hints(message.run_id), message.task_index
+        session = self._registry.sessions.get(collector := message.collector)
+        if not (hints and session and hints.homes.accept_collector(join_index, collector)):
+            return []
+        if hints.run.graph.count_inputs(join_index) > limits.MAX_NARROW_DEGREE:
+            hints.homes.wide_collectors[collector] = None
+            if collector in self._recent_collectors:
+                self._recent_collectors.remove(collector)
+        session.load.expected_size += message.size
+        outputs = hints.homes.list_remote_inputs(join_index, collector)
+        notice = JoinInputsCommitted(hints.get_summary(), join_index, outputs, message.size)
+        return [(collector, notice)]
+
+    def record_homes(self, message: Delegate) -> None:
+        if hints := self.get_run_hints(message.run_id):
+            for delegation in message.delegations:
+                for group_index in delegation.group_indices:
+                    hints.homes.set_home(group_index, delegation.worker_id)
 
     def record_final_commit(self, run_id: RunId, task_index: int) -> None:
         """Count a commit of the batch that finished the run, which may hold most of its work."""
@@ -99,33 +159,36 @@ class ShardHints:
     ) -> None:
         run, specs = hints.run, result.specs
         result.summary = hints.get_summary(len(result.handles) > 0)
-        free_count = session.load.slot_times_s.count(0.0)
-        if result.handles and result.request_id >= 0:
-            # Two decisions on one sample would fill the same slots, so the offer has all that wait.
-            while len(specs) > max(free_count, 1):
-                spec = specs.pop()
-                result.handles.insert(0, TaskHandle(spec.task_index, spec.epoch))
-        peer_ids: list[WorkerId] = []
+        worker_id, is_claim = session.load.worker_id, result.request_id < 0
+        if result.handles and not is_claim:
+            _move_specs_to_offer(hints, result, session.load)
+        unbound_count, peer_ids = 0, list[WorkerId]()
         for spec in specs:
             index = spec.task_index
             spec.estimate = hints.estimates[run.get_template_index(index)]
-            spec.join_index = hints.join_indices[index]
+            spec.group_index = hints.groups.group_indices[index]
+            spec.group = hints.build_group_hint(index, home := hints.homes.find_home(index))
             spec.position = hints.positions.get(index)
             spec.is_nested = run.record.header.parent_run_id is not None
             spec.stage = index * hints.stages_per_task - hints.heights[index]
-            if hints.is_chained[index] and len(spec.inputs) <= 1 and spec.expected_digest is None:
-                spec.successor_probability = 1.0  # Most tasks have no join before or after them.
-                continue
-            hints.joins.annotate_spec(spec)
-            if len(spec.inputs) > 1 and result.request_id >= 0:
-                for holder in spec.collector, *map(_get_holder, summarize_inputs(spec.inputs)):
-                    if holder and holder != session.load.worker_id:
-                        peer_ids.append(holder)
-        if result.request_id < 0:  # Another worker has just placed these tasks.
+            if hints.is_chained[index] and spec.expected_digest is None:
+                spec.successor_probability = 1.0
+            else:
+                hints.homes.annotate_successors(spec, worker_id)
+            if home != worker_id and not is_claim:
+                if home is None:
+                    unbound_count = max(unbound_count + 1, spec.group.first_task_count)
+                holders = [home, *[item.holder for item in summarize_inputs(spec.inputs)]]
+                peer_ids += [item for item in holders if item and item != worker_id]
+        if is_claim or not specs:  # Another worker has just placed these tasks.
             return
+        for spec in specs if unbound_count else ():
+            if spec.group.home is None:  # Unless the worker delegates the group.
+                hints.homes.set_home(spec.group_index, worker_id)
         if (
-            (len(specs) > 1 and len(specs) > free_count)
+            (unbound_count > 1 and unbound_count > session.load.slot_times_s.count(0.0))
             or hints.has_resource_needs
+            or session.load.is_slow
             or not session.is_available
         ):
             templates = [spec.template for spec in specs if hints.has_resource_needs]
@@ -145,45 +208,35 @@ class ShardHints:
         profile_indices: dict[object, int] = {}
         has_faults = bool(run.record.fault_counts or run.record.declines)
         can_spread = len(handles) <= MAX_SPREAD_TASKS_PER_WORKER * len(session.group.sessions)
-        # Otherwise the profile of a task without an output follows from its template and inputs.
-        has_task_hints = has_faults or can_spread or bool(hints.joins.collectors)
-        previous_call, profile_index = None, 0
+        # Otherwise the profile of a task without an output follows from `call`.
+        has_task_hints = has_faults or can_spread or bool(hints.homes.collectors)
+        previous_call, profile_index, groups = None, 0, hints.groups
         for handle in handles:
             index = handle.task_index
-            handle.join_index = hints.join_indices[index]
-            call = run.get_template_index(index), run.get_inputs(index)
+            handle.group_index, home = groups.group_indices[index], hints.homes.find_home(index)
+            call = run.get_template_index(index), run.get_inputs(index), home
             if call == previous_call and outputs[index] is None:
                 handle.profile_index = profile_index
                 continue
             previous_call = None if has_task_hints or outputs[index] else call
-            template_index, input_indices = call
+            template_index, input_indices, _ = call
             if len(profiles) >= limits.MAX_OFFERED_PROFILE_COUNT:
                 input_indices = ()
             excluded_ids = run.list_excluded_workers(index) if has_faults else ()
-            collector, output = hints.joins.collectors.get(index), outputs[index]
+            group, output = hints.build_group_hint(index, home), outputs[index]
             is_connected = output.holder in self._registry.sessions if output else None
             is_fan_out = (
                 can_spread and len(run.graph.get_successors(index)) >= MIN_FAN_OUT_READER_COUNT
             )
-            key = template_index, excluded_ids, collector, is_connected, is_fan_out, *input_indices
+            key = template_index, excluded_ids, group, is_connected, is_fan_out, *input_indices
             profile_index = handle.profile_index = profile_indices.setdefault(key, len(profiles))
             if profile_index == len(profiles):
-                template, estimate = run.templates[template_index], hints.estimates[template_index]
-                profile = TaskProfile(
-                    estimate.duration_s,
-                    estimate.output_size,
-                    summarize_inputs(filter(None, map(outputs.__getitem__, input_indices))),
-                    template.cpu_count,
-                    template.memory_size,
-                    excluded_ids,
-                    collector,
-                    is_restore=output is not None,
-                    has_connected_holder=bool(is_connected),
-                    is_fan_out=is_fan_out,
-                )
+                inputs = summarize_inputs(filter(None, map(outputs.__getitem__, input_indices)))
+                profile = _build_profile(hints, index, inputs, group)
+                profile.has_connected_holder, profile.is_fan_out = bool(is_connected), is_fan_out
                 profiles.append(profile)
         peer_ids = [item.holder for profile in profiles for item in profile.inputs if item.holder]
-        peer_ids += hints.joins.collectors.values()
+        peer_ids += [profile.group.home for profile in profiles if profile.group.home]
         needs = profiles if hints.has_resource_needs else []
         template = run.get_template(handles[0].task_index) if handles else run.templates[0]
         peers = self._sample_peers(session, len(handles), peer_ids, needs)
@@ -219,6 +272,36 @@ class ShardHints:
 
     def _get_prior(self, template: TaskTemplate) -> TaskEstimate:
         return self._priors.get(template.function_blob_id, INITIAL_ESTIMATE)
+
+
+def _build_profile(
+    hints: RunHints, task_index: int, inputs: list[InputSummary], group: GroupHint
+) -> TaskProfile:
+    run = hints.run
+    template = run.get_template(task_index)
+    estimate = hints.estimates[run.get_template_index(task_index)]
+    return TaskProfile(
+        estimate.duration_s,
+        estimate.output_size,
+        inputs,
+        template.cpu_count,
+        template.memory_size,
+        run.list_excluded_workers(task_index),
+        group,
+        is_restore=run.record.outputs[task_index] is not None,
+    )
+
+
+def _move_specs_to_offer(hints: RunHints, result: CommandResult, load: Load) -> None:
+    """Two decisions on one sample would fill the same slots, so the offer has all that wait."""
+    specs, handles, group_indices = result.specs, result.handles, hints.groups.group_indices
+    free_count = 0 if load.is_slow else load.slot_times_s.count(0.0)
+    while specs and (
+        len(specs) > free_count
+        or group_indices[specs[-1].task_index] == group_indices[handles[0].task_index]
+    ):
+        spec = specs.pop()
+        handles.insert(0, TaskHandle(spec.task_index, spec.epoch))
 
 
 def _list_loads(
