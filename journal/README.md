@@ -92,6 +92,8 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 ## Code and values
 
 - [modules-by-value](modules-by-value.md): Sending local modules without running their top levels.
+- [refusing-heuristics](refusing-heuristics.md): The five rules for users' code, and the guards that refuse instead of guessing.
+- [consistency-across-runs](consistency-across-runs.md): Seeds, checkpoints and package builds under `reuse=` and `retry`.
 - [task-seeds](task-seeds.md): Independent and repeatable random draws.
 - [shared-memory](shared-memory.md): Views, memory maps and untracked writes.
 - [shared-arguments](shared-arguments.md): Objects that several arguments share.

@@ -14,7 +14,7 @@ the load. A `weakref.finalize` with an existing path is detached when its object
 **Rejected.** Suppressing `__del__` loses the rows of a writer that flushes there. Protecting only the paths in the object's
 attributes misses computed ones. A weak reference alone cannot identify the copy, since the collector clears it before `__del__`.
 
-**Tests.** `tests/regressions/serialization/copy_finalizer_deletes_files.py` and `tests/integration/test_finalizers.py`.
+**Tests.** `tests/regressions/serialization/copy_finalizer_deletes_files.py` and `tests/integration/test_deletion_guard.py`.
 
 **Cost.** Nothing removes a returned object's files implicitly, so the user calls its `cleanup`. A `__del__` that does not catch the
 error stops at its first deletion. A process that has loaded such an object keeps an audit hook: a submission of 100,000 dataclass
@@ -45,3 +45,7 @@ original's finalizer appended the rows again.
 No rule in the executor is right for that class. If the client drops its object after `submit`, the original's finalizer runs before
 the task has written, and the copy's must archive and delete the spool. If the client keeps the object and reads the spool after the
 run, the copy's must not. Both programs submit the same bytes, and differ only in what the client does later.
+
+## Since 0.6.0
+
+New runs [refuse such objects](../refusing-heuristics.md). The bug remains in runs that 0.5.0 saved, which its test now imitates.

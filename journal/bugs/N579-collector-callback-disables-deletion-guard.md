@@ -8,3 +8,7 @@
 ## Still open
 
 No fix was built, for lack of time. `gc.callbacks` could be excluded from the changes that are sent.
+
+## Since 0.6.0
+
+New runs [refuse such objects](../refusing-heuristics.md). The bug remains in runs that 0.5.0 saved, which its test now imitates.

@@ -3,7 +3,7 @@
 - **Found by:** a model tester. 0.4.0 has it too.
 - **Symptom:** With `__del__ = close`, a task's copy of an object deletes the client's directory.
 - **Cause:** `_check_deletion` recognizes a finalizer by the name of its code object.
-- **Test:** `tests/regressions/serialization/aliased_finalizer_deletes_original_files.py`, and `tests/integration/test_finalizers.py`, where the remaining form is an expected failure.
+- **Test:** `tests/regressions/serialization/aliased_finalizer_deletes_original_files.py`, and `tests/integration/test_deletion_guard.py`, where the remaining form is an expected failure.
 
 ## Fix
 
@@ -19,3 +19,7 @@ A copy that a call in the user's code drops, as `items.clear()` or a function's 
 an explicit `close()`. `gc.is_finalized` is still false, weak references are still set, and the reference count equals that of a call on a
 variable. Guarding every call would refuse an explicit `close()`, which is right today. Replacing the class's `__del__` with a wrapper would change
 the pickle of a class that is sent by value, and so its idempotency keys.
+
+## Since 0.6.0
+
+New runs [refuse such objects](../refusing-heuristics.md). The bug remains in runs that 0.5.0 saved, which its test now imitates.

@@ -11,3 +11,7 @@
 The version before the fix of N605 ignored these callees, and passed all five cases. It lost the output of `for write in writers: write(path)`,
 which 0.4.0 writes. The bytecode of both calls is the same, and the variable's value exists only once the finalizer runs. A returned object's
 finalizer must be detached before that.
+
+## Since 0.6.0
+
+New runs [refuse such objects](../refusing-heuristics.md). The bug remains in runs that 0.5.0 saved, which its test now imitates.

@@ -1,270 +1,151 @@
-"""The finalizer of one copy of an object leaves the files of its other copies."""
+"""An object with a finalizer is copied only if its class declares that to be safe."""
 
-import dataclasses
+import functools
 import gc
 import os
-import pathlib
 import shutil
+import subprocess
+import sys
 import tempfile
+import types
 import weakref
 
+import numpy as np
 import pytest
 
 import caravel
+from tests.integration import test_deletion_guard as objects
+from tests.integration.test_deletion_guard import check_workspace
 
-TIMEOUT_S = 120
-
-
-@pytest.fixture(params=["cluster", "sequential"])
-def run_graph(request, client):
-    if request.param == "sequential":
-        return caravel.run_sequential
-    return lambda node: client.submit(node).result(TIMEOUT_S)
-
-
-class Workspace:
-    def __init__(self, parent_directory):
-        self.name = tempfile.mkdtemp(dir=parent_directory)
-
-    def __del__(self):
-        shutil.rmtree(self.name, ignore_errors=True)
+run_graph = objects.run_graph
+FACTORIES = [
+    objects.Workspace,
+    objects.CyclicWorkspace,
+    objects.WorkspaceWithState,
+    objects.AliasedWorkspace,
+    objects.LoggingWorkspace,
+    *objects.SLOTTED_FACTORIES,
+]
+WORKSPACES = {}
 
 
-class CyclicWorkspace(Workspace):
-    def __init__(self, parent_directory):
-        super().__init__(parent_directory)
-        self.owner = self
+def expect_refusal():
+    return pytest.raises(caravel.CaravelError, match="__caravel_copyable__ = True")
 
 
-class WorkspaceWithState(Workspace):
-    def __getstate__(self):
-        return {"name": self.name}
-
-
-class AliasedWorkspace(Workspace):
-    def close(self):
-        shutil.rmtree(self.name, ignore_errors=True)
-
-    __del__ = close
-
-
-class CyclicAliasedWorkspace(CyclicWorkspace, AliasedWorkspace):
-    pass
-
-
-class WorkspaceWithDefault(Workspace):
-    def __del__(self, delete_tree=shutil.rmtree):
-        from os.path import isdir
-
-        def delete_directory(path):
-            delete_tree(path, ignore_errors=True)
-
-        if isdir(os.path.join(*[self.name])):
-            delete_directory(self.name)
-
-
-class SlottedWorkspace:
-    __slots__ = ("name",)
-    __init__, __del__ = Workspace.__init__, Workspace.__del__
-
-
-@dataclasses.dataclass(frozen=True, slots=True)
-class FrozenWorkspace:
-    paths: list[pathlib.Path]
-    name = property(lambda self: self.paths[0])
-    __del__ = Workspace.__del__
-
-
-class TupleWorkspace(tuple):
-    __slots__ = ()
-    name = property(lambda self: self[0])
-    __del__ = Workspace.__del__
-
-
-def create_frozen_workspace(parent_directory):
-    return FrozenWorkspace([pathlib.Path(tempfile.mkdtemp(dir=parent_directory))])
-
-
-def create_tuple_workspace(parent_directory):
-    return TupleWorkspace([tempfile.mkdtemp(dir=parent_directory) + "/"])
-
-
-SLOTTED_FACTORIES = [SlottedWorkspace, create_frozen_workspace, create_tuple_workspace]
-
-
-class BufferedLog:
-    """A copy creates a temporary directory of its own, and writes its rows out at its end."""
-
-    def __init__(self, directory):
-        self.directory, self.rows, self.scratch_directory = directory, [], None
-
-    def add_row(self, row):
-        self.rows.append(row)
-        self.scratch_directory = tempfile.mkdtemp(dir=self.directory)
-        pathlib.Path(self.scratch_directory, "part").touch()
-
-    def __del__(self):
-        if self.rows:
-            shutil.rmtree(self.scratch_directory)
-            (self.directory / "rows").write_text("".join(self.rows))
-
-
-@caravel.task(retries=0)
-def check_workspace(workspace, _previous=None):
+@pytest.mark.parametrize("factory", FACTORIES)
+def test_argument_closure_or_global_is_refused(run_graph, tmp_path, monkeypatch, factory):
+    workspace = factory(tmp_path)
+    monkeypatch.setitem(WORKSPACES, "scratch", types.SimpleNamespace(workspace=workspace))
+    for function, arguments in (
+        (lambda items: items.clear(), [[workspace]]),
+        (lambda: workspace.name, []),
+        (lambda: WORKSPACES["scratch"].workspace.name, []),
+    ):
+        with expect_refusal():
+            run_graph(caravel.task(function, retries=0).bind(*arguments))
     gc.collect()
-    return os.path.isdir(workspace.name)
-
-
-@pytest.mark.parametrize(
-    "cls",
-    [
-        Workspace,
-        CyclicWorkspace,
-        WorkspaceWithState,
-        AliasedWorkspace,
-        CyclicAliasedWorkspace,
-        WorkspaceWithDefault,
-        *SLOTTED_FACTORIES,
-    ],
-)
-def test_copy_of_an_argument_or_closure_deletes_nothing(run_graph, tmp_path, cls):
-    workspace = cls(tmp_path)
-    node = caravel.task(lambda: os.path.isdir(workspace.name)).bind()
-    assert run_graph(check_workspace.bind(workspace, check_workspace.bind(workspace, node)))
-    run_graph(caravel.task(lambda item: item).bind(workspace))
-    gc.collect()
-    assert os.path.isdir(path := workspace.name)
-    workspace.__del__()
-    assert not os.path.exists(path)
-
-
-@pytest.mark.parametrize("factory", [Workspace, AliasedWorkspace, None, *SLOTTED_FACTORIES])
-def test_returned_object_keeps_its_files(run_graph, tmp_path, factory):
-    @caravel.task(retries=0)
-    def create_workspace():
-        return factory(tmp_path) if factory else tempfile.TemporaryDirectory(dir=tmp_path)
-
-    node = create_workspace.bind()
-    assert run_graph(check_workspace.bind(node, check_workspace.bind(node)))
-
-
-def test_finalizers_still_write_and_remove_their_own_files(run_graph, tmp_path):
-    @caravel.task(retries=0)
-    def add_row(log):
-        Workspace(tmp_path), tempfile.TemporaryDirectory(dir=tmp_path).cleanup()
-        log.add_row("row")
-
-    run_graph(add_row.bind(BufferedLog(tmp_path)))
-    assert [(path.name, path.read_text()) for path in tmp_path.iterdir()] == [("rows", "row")]
-
-
-class LoggingWorkspace(Workspace):
-    def __del__(self):
-        pathlib.Path(f"{self.name}.log").write_text("removed")
-        shutil.rmtree(self.name, ignore_errors=True)
-
-
-@pytest.mark.xfail(strict=True, reason="N208: a finalizer that also writes is not guarded")
-def test_copy_that_writes_deletes_nothing(tmp_path):
-    workspace = LoggingWorkspace(tmp_path)
-    assert caravel.run_sequential(check_workspace.bind(workspace, check_workspace.bind(workspace)))
-
-
-@pytest.mark.parametrize("function", [AliasedWorkspace.close, lambda item: item.close()])
-def test_explicit_call_of_an_aliased_finalizer_deletes(run_graph, tmp_path, function):
-    workspace = AliasedWorkspace(tmp_path)
-    run_graph(caravel.task(function).bind(workspace))
-    assert not os.path.exists(workspace.name)
-
-
-@pytest.mark.xfail(strict=True, reason="N602: a call in the user's code drops the copy")
-def test_dropped_copy_with_an_aliased_finalizer_deletes_nothing(tmp_path):
-    workspace = AliasedWorkspace(tmp_path)
-    caravel.run_sequential(caravel.task(lambda items: items.clear()).bind([workspace]))
     assert os.path.isdir(workspace.name)
 
 
-WRITERS = [shutil.copyfile]
+def test_global_that_the_task_does_not_use_is_allowed(run_graph, tmp_path, monkeypatch):
+    monkeypatch.setitem(WORKSPACES, "scratch", objects.Workspace(tmp_path))
+    assert run_graph(caravel.task(lambda: list(WORKSPACES)).bind()) == ["scratch"]
 
 
-def publish_by_default(path, _writers, write=shutil.copyfile):
-    write(path, f"{path}.final")
-    os.remove(path)
+@pytest.mark.parametrize("factory", FACTORIES)
+def test_output_is_refused(run_graph, tmp_path, factory):
+    with expect_refusal():
+        run_graph(caravel.task(lambda: [factory(tmp_path)], retries=0).bind())
 
 
-def publish_by_argument(path, writers):
-    for write in writers:
-        write(path, f"{path}.final")
-    os.remove(path)
+def test_task_calls_a_cached_function_with_such_a_result_again(run_graph, tmp_path):
+    get_workspace = functools.cache(lambda: objects.Workspace(tmp_path))
+    path = get_workspace().name
+    assert run_graph(caravel.task(lambda: get_workspace().name).bind()) != path
+    assert os.path.isdir(path)
 
 
-def publish_by_item(path, writers):
-    writers[0](path, f"{path}.final")
-    os.remove(path)
+def test_object_of_a_library_is_refused(run_graph):
+    with expect_refusal():
+        run_graph(caravel.task(repr).bind(np.lib.npyio.DataSource(None)))
 
 
-def publish_by_global_item(path, _writers):
-    WRITERS[0](path, f"{path}.final")
-    os.remove(path)
+class CopyableSpool(objects.Spool):
+    __caravel_copyable__ = True
 
 
-class Report:
-    pass
+class DeletingSpool(CopyableSpool):
+    def __del__(self):
+        self.path.unlink(missing_ok=True)
+
+
+def test_finalizer_of_a_declared_class_runs_unrestricted(run_graph, tmp_path):
+    @caravel.task(retries=0)
+    def write_row(spool):
+        spool.path.write_text("row")
+
+    run_graph(write_row.bind(spool := CopyableSpool(tmp_path / "rows")))
+    assert not spool.path.exists() and (tmp_path / "rows.archive").read_text() == "row"
+    assert run_graph(caravel.task(lambda: spool).bind()).path == spool.path
+
+
+def test_declaration_does_not_cover_the_finalizer_of_a_subclass(tmp_path):
+    with expect_refusal():
+        caravel.run_sequential(caravel.task(repr).bind(DeletingSpool(tmp_path / "rows")))
+
+
+class Directory:
+    def __init__(self, parent_directory, callback):
+        self.name = tempfile.mkdtemp(dir=parent_directory)
+        weakref.finalize(self, callback, self.name)
+
+
+class CopyableDirectory(Directory):
+    __caravel_copyable__ = True
+
+
+def delete_through_variable(path):
+    delete = shutil.rmtree if os.path.isdir(path) else os.remove
+    delete(path)
 
 
 @pytest.mark.parametrize(
-    "publish", [publish_by_default, publish_by_argument, publish_by_item, publish_by_global_item]
+    "factory",
+    [
+        lambda path: tempfile.TemporaryDirectory(dir=path),
+        lambda path: Directory(path, shutil.rmtree),
+        lambda path: Directory(path, functools.partial(shutil.rmtree, ignore_errors=True)),
+    ],
 )
-def test_finalizer_with_an_indirect_writer_runs(tmp_path, publish):
-    @caravel.task
-    def create_report():
-        (tmp_path / "report").write_text("data")
-        weakref.finalize(report := Report(), publish, tmp_path / "report", WRITERS)
-        return report
+def test_returned_object_with_a_standard_deletion_keeps_its_files(run_graph, tmp_path, factory):
+    node = caravel.task(factory).bind(tmp_path)
+    assert run_graph(check_workspace.bind(node, check_workspace.bind(node)))
 
-    caravel.run_sequential(create_report.bind())
+
+@pytest.mark.parametrize("callback", [delete_through_variable, os.listdir])
+def test_returned_object_with_another_callback_is_refused(run_graph, tmp_path, callback):
+    with expect_refusal():
+        run_graph(caravel.task(Directory, retries=0).bind(tmp_path, callback))
+
+
+def test_callback_of_a_declared_class_runs(tmp_path):
+    node = caravel.task(CopyableDirectory).bind(tmp_path, delete_through_variable)
+    path = caravel.run_sequential(node).name
     gc.collect()
-    assert (tmp_path / "report.final").read_text() == "data"
+    assert not os.path.exists(path)
 
 
-class Spool:
-    def __init__(self, path):
-        self.path = path
-
-    def __del__(self):
-        if self.path.exists():
-            with open(f"{self.path}.archive", "a") as file:
-                file.write(self.path.read_text())
-            self.path.unlink()
+LIBRARY_SCRIPT = """
+import fileinput, caravel
+fileinput.FileInput.__caravel_copyable__ = True
+create_reader = caravel.task(lambda: fileinput.FileInput(["rows"]))
+print(caravel.connect().submit(create_reader.bind()).result(120)._files)
+"""
 
 
-def test_finalizer_that_moves_rows_archives_them_once(run_graph, tmp_path):
-    spool = Spool(tmp_path / "rows")
-    run_graph(caravel.task(lambda item: item.path.write_text("row")).bind(spool))
-    spool.__del__()
-    assert (tmp_path / "rows.archive").read_text() == "row"
-
-
-class SlottedLock:
-    __slots__ = ("path",)
-
-    def __init__(self, directory):
-        self.path = os.path.join(directory, "lock")
-
-    def __del__(self):
-        pathlib.Path(self.path).unlink(missing_ok=True)
-
-
-def test_new_object_with_the_address_and_path_of_a_copy_deletes_its_file(tmp_path):
-    copy_ids = set(map(id, caravel.run_sequential(create_locks.bind(tmp_path))))
-    gc.collect()
-    locks = [SlottedLock(tmp_path) for _ in range(10_000)]
-    lock = next(item for item in locks if id(item) in copy_ids)
-    (tmp_path / "lock").touch()
-    lock.__del__()
-    assert not (tmp_path / "lock").exists()
-
-
-@caravel.task
-def create_locks(directory):
-    return [SlottedLock(directory) for _ in range(1000)]
+def test_declaration_for_the_class_of_a_library_reaches_tasks(cluster, tmp_path):
+    (script := tmp_path / "script.py").write_text(LIBRARY_SCRIPT)
+    environment = os.environ | {"CARAVEL_CLUSTER": str(cluster.cluster_file)}
+    output = subprocess.check_output([sys.executable, script], env=environment, text=True)
+    assert output == "('rows',)\n"

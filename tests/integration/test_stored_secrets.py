@@ -11,7 +11,7 @@ import caravel
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.serialization.context.option_credentials import is_private_option
 from caravel.serialization.modules.package_data import _read_package_data
-from caravel.serialization.values import serialize_value
+from caravel.serialization.values import deserialize_value, serialize_value
 
 
 @pytest.mark.parametrize("padding_size", [0, 2_000_000])
@@ -211,10 +211,12 @@ def test_session_token_that_is_sent_may_equal_the_legacy_variable(monkeypatch):
     assert not is_private_option("rasterio.env.AWS_SESSION_TOKEN", "a", {b"AWS_SECURITY_TOKEN"})
 
 
-@pytest.mark.xfail(strict=True, reason="N683: an output keeps the options of a file system")
 def test_output_has_no_credential_of_the_workers_shell(monkeypatch):
     fsspec = pytest.importorskip("fsspec")
     monkeypatch.setenv("FSSPEC_FILE_TOKEN", "from-shell")
     monkeypatch.setitem(fsspec.config.conf, "file", {"token": "from-shell"})
     file_system = fsspec.filesystem("file", skip_instance_cache=True)
-    assert b"from-shell" not in b"".join(serialize_value(file_system))
+    data = b"".join(serialize_value(file_system))
+    assert b"from-shell" not in data
+    monkeypatch.setitem(fsspec.config.conf, "file", {"token": "of-reader"})
+    assert deserialize_value(data).storage_options["token"] == "of-reader"

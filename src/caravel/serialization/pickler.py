@@ -109,9 +109,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         if type(value) is not types.FunctionType:
-            is_file_system = (
-                references is not None and type(type(value)).__module__ == "fsspec.spec"
-            )
+            is_file_system = type(type(value)).__module__ == "fsspec.spec"
             if is_file_system and (reduction := reduce_file_system(value)) is not NotImplemented:
                 return reduction
             if type(value) in PARTIAL_VIEW_TYPES:

@@ -154,7 +154,10 @@ class Replica:
         return entry.addresses if entry else None
 
     async def wait_until_complete(self) -> None:
-        await self.blobs.wait_until_complete()
+        member = self.raft.latest_membership.find_member(self.raft.member_id)
+        await self.blobs.wait_until_complete(
+            is_learner=bool(member and member.role is Role.LEARNER)
+        )
 
     def save_snapshot(self, directory: Path) -> Awaitable[None]:
         # Pruning lags by one snapshot, so a transfer of the one before has exported the history.

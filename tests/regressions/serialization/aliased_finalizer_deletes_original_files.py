@@ -7,7 +7,9 @@ The control's `__del__` calls `close`.
 import pathlib
 import shutil
 
-from _support import IS_CONTROL, exit_with_verdict, run_task, start_value_client
+from _support import IS_CONTROL, exit_with_verdict, run_task, start_value_client, use_deletion_guard
+
+use_deletion_guard()
 
 
 class Workspace:

@@ -9,7 +9,9 @@ import gc
 import os
 import pathlib
 
-from _support import IS_CONTROL, exit_with_verdict, run_task, start_value_client
+from _support import IS_CONTROL, exit_with_verdict, run_task, start_value_client, use_deletion_guard
+
+use_deletion_guard()
 
 
 class LocalCopy:

@@ -10,9 +10,11 @@ import os
 import shutil
 import tempfile
 
-from _support import IS_CONTROL, exit_with_verdict
+from _support import IS_CONTROL, exit_with_verdict, use_deletion_guard
 
 import caravel
+
+use_deletion_guard()
 
 
 class Workspace:

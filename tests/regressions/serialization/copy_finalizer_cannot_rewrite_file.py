@@ -6,7 +6,16 @@ The run completes, and the rows are lost. No object is returned. The control omi
 import pathlib
 import time
 
-from _support import IS_CONTROL, call_directly, exit_with_verdict, run_task, start_value_client
+from _support import (
+    IS_CONTROL,
+    call_directly,
+    exit_with_verdict,
+    run_task,
+    start_value_client,
+    use_deletion_guard,
+)
+
+use_deletion_guard()
 
 
 class Report:

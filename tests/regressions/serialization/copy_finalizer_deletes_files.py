@@ -9,9 +9,18 @@ import pathlib
 import shutil
 import tempfile
 
-from _support import IS_CONTROL, call_directly, exit_with_verdict, run_task, start_value_client
+from _support import (
+    IS_CONTROL,
+    call_directly,
+    exit_with_verdict,
+    run_task,
+    start_value_client,
+    use_deletion_guard,
+)
 
 import caravel
+
+use_deletion_guard()
 
 
 class Workspace:

@@ -8,7 +8,16 @@ import os
 import pathlib
 
 import numpy as np
-from _support import IS_CONTROL, call_directly, exit_with_verdict, run_task, start_value_client
+from _support import (
+    IS_CONTROL,
+    call_directly,
+    exit_with_verdict,
+    run_task,
+    start_value_client,
+    use_deletion_guard,
+)
+
+use_deletion_guard()
 
 
 class Band:

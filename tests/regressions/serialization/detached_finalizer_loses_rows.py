@@ -7,7 +7,16 @@ import pathlib
 import time
 import weakref
 
-from _support import IS_CONTROL, call_directly, exit_with_verdict, run_task, start_value_client
+from _support import (
+    IS_CONTROL,
+    call_directly,
+    exit_with_verdict,
+    run_task,
+    start_value_client,
+    use_deletion_guard,
+)
+
+use_deletion_guard()
 
 
 def append_rows(path, rows):

@@ -18,9 +18,17 @@ import sys
 import tempfile
 import weakref
 
-from _support import IS_CONTROL, describe_outcome, exit_with_verdict, start_value_client
+from _support import (
+    IS_CONTROL,
+    describe_outcome,
+    exit_with_verdict,
+    start_value_client,
+    use_deletion_guard,
+)
 
 import caravel
+
+use_deletion_guard()
 
 REMOVE_TREE = functools.partial(shutil.rmtree, ignore_errors=True)
 

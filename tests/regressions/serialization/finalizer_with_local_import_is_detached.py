@@ -9,7 +9,16 @@ import pathlib
 import shutil
 import weakref
 
-from _support import IS_CONTROL, call_directly, exit_with_verdict, run_task, start_value_client
+from _support import (
+    IS_CONTROL,
+    call_directly,
+    exit_with_verdict,
+    run_task,
+    start_value_client,
+    use_deletion_guard,
+)
+
+use_deletion_guard()
 
 if IS_CONTROL:
 

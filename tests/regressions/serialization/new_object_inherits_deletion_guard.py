@@ -6,7 +6,9 @@ It has `__slots__`, and the address of a copy that has been freed. The control a
 import os
 import pathlib
 
-from _support import IS_CONTROL, exit_with_verdict, run_task, start_value_client
+from _support import IS_CONTROL, exit_with_verdict, run_task, start_value_client, use_deletion_guard
+
+use_deletion_guard()
 
 
 class ScratchFile:

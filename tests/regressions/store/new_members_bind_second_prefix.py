@@ -1,11 +1,10 @@
-# known-issue: N720
 # requires: weed
-# marks: slow intermittent
+# marks: slow
 """P4, DUR2: a shard that has stored outputs under one bucket prefix accepts no second prefix.
 
 After `caravel shard grow`, replicas 3 and 4 start with a wrong prefix, and so does replica 2 after
-the loss of its disk. All five become healthy, and confirm outputs under two prefixes. With the file
-corrected, some outputs have no copy. `--control` keeps the disk of replica 2.
+the loss of its disk. All five became healthy, and confirmed outputs under two prefixes. With the file
+corrected, some outputs had no copy. `--control` keeps the disk of replica 2.
 """
 
 import contextlib
@@ -64,9 +63,11 @@ if __name__ == "__main__":
         restart_replicas(cluster, wrong_file)
         with contextlib.suppress(TimeoutError):
             wait_until(cluster.is_healthy, 25, "healthy replicas")
-        print([row["state"] for row in cluster.list_replicas()])
+        print(states := [row["state"] for row in cluster.list_replicas()])
         outputs |= save_outputs(cluster, RUN_COUNT)
         restart_replicas(cluster, cluster.cluster_file)
         cluster.wait_for_leader()
         outcome = read_outputs(cluster, outputs)
+        if states.count("leader") + states.count("follower") > 2:
+            outcome = f"{states=} under two prefixes"
     sys.exit(report_outcome("readable outputs", outcome, outcome == "readable outputs"))

@@ -27,6 +27,13 @@ def exit_with_verdict(expected, got, is_correct=...):
     sys.exit(report_outcome(expected, got, is_correct))
 
 
+def use_deletion_guard():
+    """Submit runs as 0.5.0 did, which guards a finalizer instead of refusing it."""
+    from caravel.serialization.finalizers import finalizer_policy
+
+    finalizer_policy.is_refusing = False
+
+
 def poll_until(predicate, timeout_s=60, interval_s=0.05):
     """Return the first true value of `predicate`, or its last value after `timeout_s`."""
     deadline = time.monotonic() + timeout_s

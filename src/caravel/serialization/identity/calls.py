@@ -177,6 +177,7 @@ class CallHasher:
             preloaded_modules=(),
             search_paths=[],
             computes_call_keys=False,
+            refuses_finalizers=False,
         )
 
     def _normalize_setup(self, setup: StoredSetup) -> StoredSetup:

@@ -12,6 +12,7 @@ from typing import Any
 
 from caravel.protocol.errors import GraphError
 from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.finalizers import has_refused_finalizer
 from caravel.serialization.modules.locations import (
     USER_KINDS,
     ModuleKind,
@@ -119,7 +120,7 @@ class ResourceSearch:
             self._add_resource(value, path)
         elif self.is_optional and _has_node(value):  # One placeholder, and not one for each node.
             self._refuse_value(value, path, "it holds nodes, which only arguments may")
-        elif (children := _list_children(value)) is not None:
+        elif not has_refused_finalizer(cls) and (children := _list_children(value)) is not None:
             for step, child in children:
                 self.search_value(child, path + step)
         elif (error := self._find_error(value, path)) is not None:

@@ -21,7 +21,7 @@ from typing import Any
 from caravel.serialization.annotations import get_annotations, set_annotations
 from caravel.serialization.classes import get_package_name
 from caravel.serialization.container_views import reduce_dict_view
-from caravel.serialization.finalizers import guard_copy
+from caravel.serialization.finalizers import guard_copy, require_copyable
 from caravel.serialization.task_state.live_state import assign_global, get_active_state
 
 _PICKLING_METHOD_NAMES = (
@@ -94,6 +94,7 @@ def has_default_pickling(cls: type) -> bool:
 
 def reduce_instance(value: Any) -> Any:
     """Bypass `__new__`, `__getattr__` and `__setitem__`, which settings classes often define."""
+    require_copyable(value)
     items = dict(dict.items(value)) if issubclass(type(value), dict) else None
     state = object.__getattribute__(value, "__dict__"), items
     return create_instance, (type(value),), state, None, None, set_instance_state
@@ -112,6 +113,7 @@ def set_instance_state(value: Any, state: tuple[Any, Any]) -> None:
 
 def reduce_slots(value: Any) -> Any:
     """Like `reduce_instance`, for a class with `__slots__`."""
+    require_copyable(value)
     return create_instance, (type(value),), collect_attributes(value), None, None, set_slots
 
 

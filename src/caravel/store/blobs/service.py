@@ -202,8 +202,11 @@ class BlobService:
             if self._auditor.describe_problem() is None:
                 return
 
-    async def wait_until_complete(self) -> None:
+    async def wait_until_complete(self, is_learner: bool = False) -> None:
         """Return once this replica holds every blob that is referenced and that a peer has."""
+        if is_learner and self._bucket_storage is not None:
+            # As a voter, it could complete a majority for a second bucket prefix.
+            await self._bucket_storage.probe_until_verified()
         if self._repairer is not None and self._auditor is not None:
             await self._auditor.wait_until_watching()
             # A deletion that is still queued must not remove a copy that counted as held.

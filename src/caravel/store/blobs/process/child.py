@@ -83,7 +83,7 @@ class BlobChild:
         if request.includes_audit:
             await self._service.wait_until_intact()
         else:
-            await self._service.wait_until_complete()
+            await self._service.wait_until_complete(request.is_learner)
         del self._waits[request.wait_id]
         self._report_status()
         self._events.send(messages.WaitFinished(request.wait_id))

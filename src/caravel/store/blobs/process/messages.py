@@ -35,6 +35,7 @@ class SnapshotLoaded(Message):
 class StartWait(Message):
     wait_id: int
     includes_audit: bool
+    is_learner: bool
 
 
 class CancelWait(Message):

@@ -102,11 +102,13 @@ class BlobProcess:
         if self._is_running:
             self._events.send(event)
 
-    async def wait_until_complete(self, includes_audit: bool = False) -> None:
+    async def wait_until_complete(
+        self, includes_audit: bool = False, is_learner: bool = False
+    ) -> None:
         """See `BlobService.wait_until_complete`, and with `includes_audit` `wait_until_intact`."""
         wait_id = next(self._wait_ids)
         is_finished = self._waits[wait_id] = asyncio.Event()
-        self.send_event(messages.StartWait(wait_id, includes_audit))
+        self.send_event(messages.StartWait(wait_id, includes_audit, is_learner))
         try:
             await is_finished.wait()
         finally:
