@@ -20,17 +20,19 @@ class Machine:
 
     def __init__(self, root, monkeypatch, slot_count=CORE_COUNT):
         monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(CORE_COUNT)))
-        monkeypatch.setattr(os, "cpu_count", lambda: CORE_COUNT + 1)
         self.root, self.times, self.stalled_share = root, CoreTimes(), 0.0
         (root / "proc/self").mkdir(parents=True)
         (root / "proc/self/cgroup").write_text("0::/\n")
         (root / "sys/fs/cgroup").mkdir(parents=True)
-        self.clock = Clock(0)
+        (root / "proc/stat").touch()
+        self.clock, self.is_busy = Clock(0), True
         clock = SimpleNamespace(
             get_time=lambda: self.clock.now,
             call_later=lambda delay_s, callback: self.clock.call_later(delay_s + 0.001, callback),
         )
-        self.meter = CpuMeter(clock, slot_count, lambda: self.stalled_share, root)
+        self.meter = CpuMeter(
+            clock, slot_count, lambda: self.stalled_share, lambda: self.is_busy, root
+        )
         self.measure_speed(1)
 
     def measure_speed(self, sample_count=2, is_slow=False, **percentages):
@@ -38,7 +40,7 @@ class Machine:
         step = CoreTimes(**percentages, idle=100 - sum(percentages.values()))
         for _ in range(sample_count):
             self.times = CoreTimes(*map(sum, zip(self.times, step, strict=True)))
-            rows = ["cpu  1 2 3 4 5 6 7 8 9 0"]
+            rows = [f"cpu  {' '.join(str(5 * count) for count in self.times)} 0 0"]
             rows += [f"cpu{i} {' '.join(map(str, self.times))} 0 0" for i in range(CORE_COUNT)]
             rows += [f"cpu{CORE_COUNT} {1000 * sum(self.times)} 0 0 0 0 0 0 0 0 0", "intr 1 2"]
             (self.root / "proc/stat").write_text("\n".join(rows))
@@ -83,11 +85,19 @@ def test_one_pause_does_not_count_but_repeated_stalls_do(tmp_path, monkeypatch):
     assert [machine.measure_speed(1), machine.measure_speed(1)] == [1, 0.25]
 
 
-def test_unreadable_counters_keep_the_last_speed(tmp_path, monkeypatch):
+def test_idle_worker_reads_its_quota_rarely_and_survives_an_error(tmp_path, monkeypatch):
     machine = Machine(tmp_path, monkeypatch)
-    machine.measure_speed(user=50)
-    (tmp_path / "proc/stat").unlink()
-    assert machine.meter.measure_speed(False) == 0.5
+    machine.is_busy = False
+    (tmp_path / "sys/fs/cgroup/cpu.max").write_text("200000 100000\n")
+    assert [machine.measure_speed(5), machine.measure_speed(10)] == [1, 0.5]
+    (tmp_path / "proc/self/cgroup").unlink()
+    assert machine.measure_speed(15) == 0.5
+
+
+def test_worker_with_all_cores_reads_their_total(tmp_path, monkeypatch):
+    machine = Machine(tmp_path, monkeypatch)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(CORE_COUNT + 1)))
+    assert machine.measure_speed(3, nice=20, steal=30) == pytest.approx(0.4)
 
 
 @pytest.mark.parametrize("is_slow", [False, True])
@@ -140,7 +150,7 @@ def test_time_in_the_run_queue_is_no_stall():
 
 def test_idle_worker_has_few_timers():
     shares, timers_per_s = measure_stalls(1, 0)
-    assert not any(shares) and timers_per_s < 6
+    assert not any(shares) and timers_per_s < 4
 
 
 def add_transfers(meter, rate, duration_s, count):

@@ -4,6 +4,7 @@ No term depends on the tasks, so an idle worker is comparable with a busy one.
 """
 
 import contextlib
+import math
 import operator
 import os
 import statistics
@@ -23,6 +24,8 @@ PROBE_DURATION_S = 0.1
 MIN_PROBED_STEAL_SHARE = 0.1
 # Neighbors fill the cores of an idle worker, but cannot keep them all from its tasks.
 MIN_FREE_CORE_SHARE = 0.3
+IDLE_QUOTA_INTERVAL_S = 7.0  # Reading the quota costs more than the rest of a sample.
+MAX_ROW_SIZE = 256  # Of /proc/stat, whose rows of cores follow their total.
 
 
 class CoreTimes(NamedTuple):
@@ -51,16 +54,13 @@ class CoreTimes(NamedTuple):
         return self.user / max(sum(self) - self.steal, 1)
 
 
-def read_core_times(root: Path, cores: set[int]) -> CoreTimes:
-    rows = []
-    with open(root / "proc/stat", "rb") as file:
-        total_row = file.readline()
-        if len(cores) == os.cpu_count():
-            rows.append(total_row)
-        else:
-            while (row := file.readline()).startswith(b"cpu"):
-                if int(row[3 : row.index(b" ")]) in cores:
-                    rows.append(row)
+def _read_core_times(descriptor: int, cores: set[int]) -> CoreTimes:
+    text = os.pread(descriptor, MAX_ROW_SIZE * (max(cores) + 2), 0)
+    total_row, *rows = text.partition(b"\nintr")[0].splitlines()
+    if len(rows) == len(cores) and b"\nintr" in text:
+        rows = [total_row]
+    else:
+        rows = [row for row in rows[: max(cores) + 1] if int(row[3 : row.index(b" ")]) in cores]
     columns = zip(*[row.split()[1 : 1 + len(CoreTimes._fields)] for row in rows], strict=True)
     return CoreTimes(*[sum(map(int, column)) for column in columns])
 
@@ -73,12 +73,16 @@ class CpuMeter:
         clock: Clock,
         slot_count: int,
         take_stalled_share: Callable[[], float],
+        is_busy: Callable[[], bool],
         root: Path = Path("/"),
     ) -> None:
         self._clock = clock
         self._slot_count = slot_count
         self._take_stalled_share = take_stalled_share
+        self._is_busy = is_busy
         self._root = root
+        self._stat_descriptor = os.open(root / "proc/stat", os.O_RDONLY)
+        self._quota, self._quota_read_at = math.inf, -math.inf
         self._cores: set[int] = set()  # Of `_times`.
         self._times = CoreTimes()
         self._speeds = deque([1.0] * SAMPLE_COUNT, maxlen=SAMPLE_COUNT)
@@ -86,23 +90,26 @@ class CpuMeter:
         self._probe_end_time = 0.0
 
     def measure_speed(self, is_slow: bool) -> float:
-        with contextlib.suppress(OSError):  # For example, no file descriptor is free.
-            self._add_sample()
+        now = self._clock.get_time()
+        if is_slow or self._is_busy() or now >= self._quota_read_at + IDLE_QUOTA_INTERVAL_S:
+            with contextlib.suppress(OSError):  # For example, no file descriptor is free.
+                self._quota, self._quota_read_at = get_cpu_quota(self._root), now
+        self._add_sample()
         if is_slow and max(self._steal_shares) > MIN_PROBED_STEAL_SHARE:
-            self._probe_end_time = self._clock.get_time() + PROBE_DURATION_S
+            self._probe_end_time = now + PROBE_DURATION_S
             self._spin_event_loop()
         return statistics.median(self._speeds)
 
     def _add_sample(self) -> None:
         cores = os.sched_getaffinity(0)
-        times, interval_times = read_core_times(self._root, cores), CoreTimes()
+        times, interval_times = _read_core_times(self._stat_descriptor, cores), CoreTimes()
         if cores == self._cores:  # `iowait` can decrease.
             interval_times = CoreTimes(*[max(x, 0) for x in map(operator.sub, times, self._times)])
         self._cores, self._times = cores, times
         needed_count = min(self._slot_count, len(cores))
         free_count = len(cores) * (1 - interval_times.compute_neighbor_share())
         free_share = max(free_count / needed_count, MIN_FREE_CORE_SHARE)
-        core_share = min(free_share, get_cpu_quota(self._root) / needed_count, 1.0)
+        core_share = min(free_share, self._quota / needed_count, 1.0)
         self._steal_shares.append(interval_times.compute_steal_share())
         # Steal time also makes timers late, so the two shares overlap.
         lost_share = max(self._steal_shares[-1], self._take_stalled_share())

@@ -16,11 +16,15 @@ def start_speed_reporter(
 ) -> SpeedReporter:
     """Call it on the event loop's thread."""
     state = scheduler.state
-    stalls = StallTimer(host, open_runnable_clock(), lambda: bool(state.slot_holders), Random())
+
+    def is_busy() -> bool:
+        return bool(state.slot_holders)
+
+    stalls = StallTimer(host, open_runnable_clock(), is_busy, Random())
     return SpeedReporter(
         scheduler,
         host,
-        CpuMeter(host, state.slot_count, stalls.take_stalled_share),
+        CpuMeter(host, state.slot_count, stalls.take_stalled_share, is_busy),
         LinkProbes(data_plane.endpoint),
         {"downlink": data_plane.fetcher.direct_meter.peak, "uplink": data_plane.sender.meter.peak},
     )

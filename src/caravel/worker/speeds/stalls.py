@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 from caravel.worker.data.clock import Clock
 
-IDLE_INTERVAL_S = 0.2
+IDLE_INTERVAL_S = 0.3
 # While tasks run or after a stall. It finds shorter stalls, and gives a more exact share.
 ACTIVE_INTERVAL_S = 0.02
 ACTIVE_DURATION_S = 1.5
