@@ -13,6 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
 from pathlib import Path
 
+import numpy as np
+
 import caravel
 from benchmarks.engines.caravel_clusters import REPLICA_COUNT, RunningCluster
 from benchmarks.fleet.records import (
@@ -39,6 +41,9 @@ SHARED_FILE_NAMES = [CLUSTER_FILE_NAME, "node.pem"]
 LINK_PEER_COUNT = 4
 BROADCAST_DELAY_S = 0.5  # Every machine has a broadcast time before it passes.
 REPLY_TIMEOUT_S = 15
+# Tasks take their nominal durations on this share of the workers. A VM's speed alternates between
+# two levels a factor of 2 apart, so the median is unstable. See journal/true-benchmark.md.
+REFERENCE_PROBE_QUANTILE = 0.9
 
 
 class Coordinator:
@@ -64,9 +69,8 @@ class Coordinator:
             sys.exit(f"a measurement needs {REPLICA_COUNT} store machines, a worker and a client")
         options.workers = role_counts["worker"] * options.workers_per_machine
         options.shards = options.shards or role_counts["store"]
-        options.reference_probe_s = statistics.median(
-            self._machines[connection].probe_s for connection in self._select("worker")
-        )
+        probes_s = [self._machines[connection].probe_s for connection in self._select("worker")]
+        options.reference_probe_s = float(np.quantile(probes_s, REFERENCE_PROBE_QUANTILE))
         self._send_assignments()
         with prepare_arrivals(options, role_counts["client"]) as arrivals:
             link_rates = gather_records(self._machines, float | None, SETUP_TIMEOUT_S)
@@ -148,13 +152,13 @@ class Coordinator:
                 counts = pool.map(self._cluster.count_workers, range(options.shards))
                 return min(counts) >= options.workers
 
-        self._log_step("measured the links")
+        self._log_step("measured the links and started the nodes")
         with limit_time("start the cluster", 2 * SETUP_TIMEOUT_S):
             if not poll_until(has_all_workers, SETUP_TIMEOUT_S / 2, 0.2):
                 self._log_step(f"continuing with fewer than worker_count={options.workers}")
             # The leaders would otherwise be balanced after 30 s, during the measurement.
             self._run_caravel("shard", "balance", f"--cluster={self._cluster.address}")
-            self._log_step("started the cluster")
+            self._log_step("the workers have registered")
             if MIXES[options.mix].needs_warm_up:
                 warm_up_cluster(options, self._cluster.address, arrival)
 

@@ -37,17 +37,16 @@ from benchmarks.harness.load import (
 from benchmarks.harness.machines import Machine, MachineMeter
 from benchmarks.harness.resources import CpuMeter
 from benchmarks.link_rate import measure_link_mb_per_s
-from benchmarks.touch_memory import touch_memory
+from benchmarks.touch_memory import hold_touched_memory
 from benchmarks.workloads import task_time
 from benchmarks.workloads.options import prepare_arrivals, split_arrivals
 
 PROBE_COUNT = 25
-MAX_LOG_LENGTH = 3000
+MAX_LOG_LENGTH = 4000
+TOUCH_TIMEOUT_S = 8  # A slower machine does not delay the others.
 
 
 def run_machine(options: argparse.Namespace, directory: Path) -> None:
-    if options.touch_memory:
-        touch_memory(options.touch_memory)
     machine = Machine(options.role, options.host, {}, probe_s=measure_median_probe_s())
     with limit_time("join", 2 * SETUP_TIMEOUT_S):
         connection, clock_offset_s = join_coordinator(options.coordinator, options.key.encode())
@@ -76,6 +75,14 @@ def measure_median_probe_s() -> float:
         time.sleep(task_time.SLICE_S)  # A task, too, starts on an idle core.
         samples_s.append(task_time.measure_probe_s())
     return statistics.median(samples_s)
+
+
+def wait_for_start_time(
+    options: argparse.Namespace, connection: Connection, machine: Machine
+) -> float:
+    with hold_touched_memory(options.touch_memory, TOUCH_TIMEOUT_S):
+        send_record(connection, machine.link_mb_per_s)
+        return receive_record(connection, float)
 
 
 @contextlib.contextmanager
@@ -111,8 +118,7 @@ def run_clients(
         clients.receive_from_all()
         own_arrivals = [arrival for share in shares for arrival in share]
         with compute_expected_checksums(own_arrivals) as expected_checksums:
-            send_record(connection, machine.link_mb_per_s)
-            start_time = receive_record(connection, float)
+            start_time = wait_for_start_time(options, connection, machine)
             clients.send_to_all(start_time)
             roles = dict.fromkeys(clients.process_ids, "client")
             with measure_machine(machine, start_time, lambda: roles):
@@ -146,12 +152,11 @@ def run_nodes(
             psutil.Process(process_id).kill()
 
     with start_supervisors(directory, commands) as supervisor_ids:
-        send_record(connection, machine.link_mb_per_s)
-        start_time = receive_record(connection, float)
+        start_time = wait_for_start_time(options, connection, machine)
         threading.Thread(target=kill_workers, daemon=True).start()
         with measure_machine(machine, start_time, list_roles):
             connection.recv_bytes()
-        machine.log_text = read_problems(directory)
+        machine.log_text = read_log_tail(directory)
         send_record(connection, MachineResult(machine, fault_times))
         if options.role == "store":  # The clients still read their runs' tasks.
             connection.poll(None)
@@ -188,8 +193,9 @@ def start_supervisors(directory: Path, commands: list[list[str]]) -> Iterator[li
         psutil.wait_procs(processes, timeout=5)
 
 
-def read_problems(directory: Path) -> str:
-    """Return the end of the log lines above the level INFO."""
+def read_log_tail(directory: Path) -> str:
+    """Return the end of the nodes' logs, with the lines of other levels than `info` last."""
     paths = [directory / "supervisors.log", *sorted(directory.glob("logs/*.log"))]
     lines = [line for path in paths for line in path.read_text(errors="replace").splitlines()]
-    return "\n".join(line for line in lines if " INFO " not in line)[-MAX_LOG_LENGTH:]
+    lines.sort(key=lambda line: '"level":"info"' not in line)
+    return "\n".join(lines)[-MAX_LOG_LENGTH:]
