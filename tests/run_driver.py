@@ -11,8 +11,16 @@ from caravel.protocol.identifiers import (
     generate_run_id,
 )
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
+from caravel.protocol.recovery_messages import compute_fingerprint
 from caravel.protocol.tasks import BlobReceipt, TaskFailure, TaskOutput
-from caravel.protocol.worker_messages import ClaimTasks, CommitTask, FailAttempt, RestoreOutputs
+from caravel.protocol.worker_messages import (
+    AdoptOutputs,
+    ClaimTasks,
+    CommitTask,
+    FailAttempt,
+    RestoreOutputs,
+)
+from caravel.store.leader.restore_planner import Survey, build_restore_plan
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader, decode_record, encode_record
 from caravel.store.runs.retry_records import checkpoint_mismatched_function
@@ -58,10 +66,38 @@ def build_template(name="function", **fields):
     return replace(TaskTemplate(name, CODE_BLOB_ID, None, 2, None, False), **fields)
 
 
+class _PlanningTable(RunTable):
+    """Plans restores at once, as a leader would after a survey that every live worker answers."""
+
+    def __init__(self, driver, snapshot=None):
+        super().__init__(driver.context, snapshot)
+        self._driver = driver
+
+    def apply_command(self, command):
+        super().apply_command(command)
+        self._plan_restores()
+
+    def release_worker(self, worker_id, *arguments, **options):
+        self._driver.copies.pop(worker_id, None)
+        super().release_worker(worker_id, *arguments, **options)
+        self._plan_restores()
+
+    def _plan_restores(self):
+        for run in [item for item in self.runs.values() if item.ownership.unplanned_indices]:
+            for command in build_restore_plan(run, self._driver.build_survey(run)).commands:
+                if isinstance(command, AdoptOutputs):
+                    super().apply_command(command)
+                else:
+                    self.plan_restores(command)
+
+
 class RunDriver:
+    """A holder stores its outputs unless `evicted_indices` has them. `copies` is by worker."""
+
     def __init__(self, inputs, names=None, **template_fields):
         self.context = ApplyContext(lambda receipts, blob_ids: bool(receipts) or not blob_ids)
-        self.table = RunTable(self.context)
+        self.table = _PlanningTable(self)
+        self.evicted_indices, self.copies, self.silent_ids = set(), {}, set()
         self.header = RunHeader(generate_run_id(0), None, "user", 0)
         names = names or ["function"] * len(inputs)
         plan = build_plan(inputs, [build_template(name, **template_fields) for name in names])
@@ -70,6 +106,17 @@ class RunDriver:
 
     def get_active_run(self):
         return self.table.runs[self.header.run_id]
+
+    def build_survey(self, run):
+        survey = Survey(run.record.outputs.copy(), unanswered_ids=set(self.silent_ids))
+        for worker_id in sorted((self.table.worker_ids | self.copies.keys()) - self.silent_ids):
+            survey.fingerprints[worker_id] = {
+                compute_fingerprint(index, output.digest)
+                for index, output in enumerate(run.record.outputs)
+                if index in self.copies.get(worker_id, ())
+                or (output and output.holder == worker_id and index not in self.evicted_indices)
+            }
+        return survey
 
     def apply_command(self, command_type, worker_id, *fields):
         self.context.log_index += 1
@@ -112,7 +159,7 @@ class RunDriver:
         return self.apply_command(RestoreOutputs, worker_id, outputs)
 
     def restore_snapshot(self):
-        self.table = RunTable(self.context, self.table.create_snapshot())
+        self.table = _PlanningTable(self, self.table.create_snapshot())
         self.record = self.get_active_run().record
 
     def retry_run(self):

@@ -8,6 +8,7 @@ import traceback
 from collections import Counter
 from functools import partial
 
+from tests.simulation.lineage_scenario import simulate_lineages
 from tests.simulation.lowered_limits import simulate_lowered_limits
 from tests.simulation.raft_scenario import simulate_raft
 from tests.simulation.system_scenario import simulate_system
@@ -17,6 +18,7 @@ SCENARIOS = {
     "system": simulate_system,
     "dynamic": functools.partial(simulate_system, is_dynamic=True),
     "limited": functools.partial(simulate_system, is_dynamic=True, has_limits=True),
+    "lineages": simulate_lineages,
 }
 ALL_SCENARIOS = SCENARIOS | {"lowered": simulate_lowered_limits}  # It has tests of its own.
 MAX_TRACEBACK_COUNT = 2

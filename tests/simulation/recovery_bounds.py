@@ -79,6 +79,8 @@ class RecoveryBounds:
     def _is_held(self, run, task_index):
         if (output := run.record.outputs[task_index]) is None or output.is_durable:
             return output is not None
+        if output.holder is None:  # It was evicted.
+            return False
         holder = self._system.workers[output.holder]
         key = run.run_id, task_index, output.digest
         return holder.process.is_alive and holder.data_plane.store.get_object(key) is not None

@@ -44,7 +44,7 @@ def test_cached_copy_replaces_a_lost_output(system):
         system.start_worker(node)
     measure_remaining_s(system, get_record)
     assert get_record().outputs[0].generation == 1
-    assert not get_record().fault_counts[0].restore_count
+    assert system.workloads[get_record().header.run_id].tasks[0].execution_count == 1
 
 
 def test_takeover_waits_briefly_for_a_released_holder(system):

@@ -6,7 +6,7 @@ import pytest
 
 from caravel.protocol.errors import NotLeaderError
 from caravel.protocol.run_data_messages import WatchOutputs
-from caravel.protocol.worker_messages import AdoptOutputs, Heartbeat, Ownership, Register
+from caravel.protocol.worker_messages import Heartbeat, Ownership, Register
 from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.leader.worker_gateway import WorkerGateway
@@ -23,28 +23,6 @@ async def test_deposed_leader_does_not_answer_that_no_output_has_committed():
     request = WatchOutputs(run.header.run_id, start=0, timeout_s=0.0)
     with pytest.raises(NotLeaderError):
         await queries.watch_outputs(NODE_PRINCIPAL, request)
-
-
-def test_drain_hands_over_an_output_that_was_redirected_to_a_reader():
-    run, messages = RunDriver([[], [0], [0], [1, 2]]), []
-    run.commit_task("host:1/a", 0)
-    run.commit_task("host:2/b", 1)
-    run.table.release_worker("host:1/a")
-    assert run.record.outputs[0].holder == "host:2/b"  # It may have no copy.
-    gateway = WorkerGateway(Mock(table=run.table), Mock(queued_commands=[]), list)
-    gateway.accept_connection(connection := Mock(send=messages.append))
-    connection.defer_message = messages.append
-    connection.on_message(Register("host:1/a", "worker", 8, "3.11"))
-
-    def list_needed_outputs():
-        connection.on_message(Heartbeat([run.header.run_id], 0, 0, 0, is_draining=True))
-        reply = [message for message in messages if isinstance(message, Ownership)][-1]
-        return reply.needed_outputs.get(run.header.run_id, [])
-
-    (output,) = list_needed_outputs()
-    assert (output.task_index, output.holder) == (0, "host:1/a")
-    run.apply_command(AdoptOutputs, "host:3/c", [(0, output.generation)])
-    assert not list_needed_outputs()
 
 
 def test_drain_waits_for_a_peer_that_has_just_been_suspected():

@@ -53,6 +53,7 @@ def test_lineage_ends_at_durable_outputs_live_holders_and_cached_copies():
     run.commit_task("w1", 2)
     run.commit_task("w3", 3)
     run.commit_task("w1", 4)
+    run.copies = {"w3": {2}}
     run.table.release_worker("w1", True)
     assert sorted(run.record.assignments) == list_offered_indices(run) == [4, 5]
     assert [item.holder for item in run.claim_task("w2", 4).inputs] == [None, "w2", "w3"]

@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from caravel.protocol import limits
 from caravel.protocol.tasks import BlobReceipt
@@ -180,15 +181,20 @@ def test_first_mismatch_fails_the_run_only_if_the_holder_has_exited(has_exited):
     assert (run.record.status == "failed") == has_exited
 
 
-def commit_root_and_reader():
+def commit_root_and_reader(version=5):
+    """The reader does not answer a survey, so it may have a copy."""
     run = RunDriver(DIAMOND)
+    run.silent_ids = {"w2"}
+    if version == 4:
+        run.context.rules = replace(run.context.rules, version=4, max_tried_copy_count=3)
     run.commit_task("w1", ROOT)
     run.commit_task("w2", LEFT)
     return run
 
 
-def test_mismatch_directs_readers_to_a_worker_that_has_read_the_output():
-    run = commit_root_and_reader()
+@pytest.mark.parametrize("version", [4, 5])
+def test_mismatch_directs_readers_to_a_worker_that_has_read_the_output(version):
+    run = commit_root_and_reader(version)
     assert run.report_output("w3", ROOT).handles
     run.table.release_worker("w1", True)
     for expected_failure in (False, True):
@@ -199,8 +205,8 @@ def test_mismatch_directs_readers_to_a_worker_that_has_read_the_output():
 
 
 @pytest.mark.parametrize("has_exited", [False, True])
-def test_readers_copy_is_tried_before_a_restore(has_exited):
-    run = commit_root_and_reader()
+def test_entries_of_version_4_try_a_readers_copy_before_a_restore(has_exited):
+    run = commit_root_and_reader(version=4)
     run.table.release_worker("w1", has_exited)
     assert ROOT not in run.record.assignments
     assert run.record.outputs[ROOT].holder == "w2"
@@ -211,10 +217,10 @@ def test_readers_copy_is_tried_before_a_restore(has_exited):
     assert (run.record.status == "failed") == has_exited
 
 
-@pytest.mark.parametrize("is_restore_first", [False, True])
+@pytest.mark.parametrize(("version", "is_restore_first"), [(4, False), (4, True), (5, True)])
 @pytest.mark.parametrize("has_reader_exited", [False, True])
-def test_silent_reader_with_a_copy_has_time_to_return(is_restore_first, has_reader_exited):
-    run = commit_root_and_reader()
+def test_silent_reader_with_a_copy_has_time_to_return(version, is_restore_first, has_reader_exited):
+    run = commit_root_and_reader(version)
     if is_restore_first:
         run.report_output("w3", ROOT)
     run.table.release_worker("w1", True)
@@ -334,6 +340,7 @@ def test_release_of_a_reader_that_became_the_holder_is_independent_of_snapshots(
     run = RunDriver(DIAMOND)
     run.commit_task("w1", ROOT)
     run.commit_task("w2", LEFT, inline_data=b"small")
+    run.copies = {"w2": {ROOT}}
     if uses_snapshot:
         run.restore_snapshot()
     for worker_id in "w1", "w2":

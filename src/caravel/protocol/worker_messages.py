@@ -6,6 +6,7 @@ from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
 from caravel.protocol.placement import Backlog, Load, RunSummary, TaskHandle, TaskProfile
+from caravel.protocol.recovery_messages import ListOutputs, StoredOutputs, UpdateLineageCopies
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.shard_map import ShardMap
 from caravel.protocol.speeds import ProbeLink, SpeedReport, SpeedVerdict
@@ -166,6 +167,7 @@ class RequestPin(Message):
 AnyTaskCommand = CommitTask | ClaimTasks | FailAttempt | RestoreOutputs | AdoptOutputs
 UnloggedMessage = (
     RunningTasks
+    | StoredOutputs
     | Register
     | Heartbeat
     | Load
@@ -192,6 +194,7 @@ class CommandResult(Message):
     summary: RunSummary | None = None  # Set with `specs`, unless the run has finished.
     loads: list[Load] = []
     is_pinned: bool = False  # See `Offer`.
+    restored_index: int | None = None  # Set by the accepted commit of its restore.
 
 
 class PinResult(Message):
@@ -329,6 +332,8 @@ StoreToWorker = (
     | OutputsConsumed
     | JoinInputsCommitted
     | HoldersSuspected
+    | ListOutputs
+    | UpdateLineageCopies
     | Ownership
     | Membership
     | DrainRequest

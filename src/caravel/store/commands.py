@@ -21,6 +21,7 @@ from caravel.protocol.versions import remove_format_version
 from caravel.protocol.worker_messages import AnyTaskCommand
 from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.runs.record import RunHeader
+from caravel.store.runs.restore_plans import PlanRestores
 from caravel.store.runs.rules import CURRENT_RULES, VERSION_1_RULES, ApplyRules
 
 BATCH_FORMAT_VERSION = 2
@@ -135,6 +136,7 @@ ShardCommand = (
     ClientCommand
     | ReleaseWorker
     | AbandonDeclinedTask
+    | PlanRestores
     | CollectBlobs
     | OperationPart
     | AddWorkerCapacity

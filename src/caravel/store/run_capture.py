@@ -14,6 +14,7 @@ from caravel.store.commands import (
     ReleaseWorker,
 )
 from caravel.store.runs.record import encode_record
+from caravel.store.runs.restore_plans import PlanRestores
 from caravel.store.runs.table import RunTable
 
 ENCODE_SLICE_S = 0.002
@@ -32,6 +33,7 @@ class RunCapture:
                 case (
                     TaskCommand(run_id=run_id)
                     | AbandonDeclinedTask(run_id)
+                    | PlanRestores(run_id)
                     | ReleaseConsumedOutputs(run_id)
                     | ClientCommand(operation=CancelActiveRun(run_id))
                 ):

@@ -54,6 +54,7 @@ from caravel.store.run_capture import RunCapture
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader, decode_record, encode_record
 from caravel.store.runs.reports import build_run_result, list_blob_ids
+from caravel.store.runs.restore_plans import PlanRestores
 from caravel.store.runs.table import RunTable, RunTableSnapshot
 
 # Workers ask about a finished run in their next heartbeat, so a few seconds of runs suffice.
@@ -232,6 +233,8 @@ class ShardState:
                 run.release_temporary_outputs(run.list_consumed_temporary_indices())
         elif isinstance(command, RemovePins):
             self._remove_pins(command.pin_ids)
+        elif isinstance(command, PlanRestores):
+            self.table.plan_restores(command)
         elif isinstance(command, AbandonDeclinedTask):
             self.table.abandon_declined_task(command.run_id, command.task_index, command.epoch)
         else:

@@ -103,6 +103,26 @@ def build_layers(width, depth=4, generator=random):
     return inputs
 
 
+def build_stencil(width, stage_count):
+    inputs = [[]] * width
+    for start in range(0, (stage_count - 1) * width, width):
+        inputs += [
+            sorted(start + (column + offset) % width for offset in (-1, 0, 1))
+            for column in range(width)
+        ]
+    return inputs
+
+
+def build_k_means(width, iteration_count):
+    """Each iteration reads every partition and the previous join."""
+    inputs = [[]] * (width + 1)
+    for _ in range(iteration_count):
+        start = len(inputs)
+        inputs += [[partition, start - 1] for partition in range(width)]
+        inputs.append(list(range(start, start + width)))
+    return inputs
+
+
 def choose_weighted(generator, weights):
     return generator.choices(list(weights), list(weights.values()))[0]
 

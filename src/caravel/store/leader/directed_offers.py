@@ -83,6 +83,8 @@ class DirectedOffers:
         self._send_offer = send_offer
         self._add_command = add_command
         self._due_times: dict[_TaskKey, float] = {}  # Of the tasks that are not due yet.
+        # By run, CPU type and needs: the worker that places the restores that are due.
+        self._restore_sessions: dict[tuple[RunId, str, int, int], WorkerSession | None] = {}
         self._heap: list[tuple[float, _TaskKey]] = []  # Also has superseded times.
         # The workers of an earlier leader count as disconnected until they have found this one.
         self._last_disconnect_time = time.monotonic() if table.worker_ids else -math.inf
@@ -117,6 +119,7 @@ class DirectedOffers:
     def send_due_offers(self, extra_interval_s: float = 0.0) -> None:
         self._queue_due_tasks()
         handles: _OfferedHandles = defaultdict(list)
+        self._restore_sessions.clear()
         waiting_run_ids = []
         while self._due_run_ids and self._remaining_task_count > 0:
             run_id, _ = self._due_run_ids.popitem(last=False)
@@ -174,13 +177,15 @@ class DirectedOffers:
         handle = run.ownership.get_handle(task_index)
         intervals_s = self._runs[run.run_id].repeat_intervals_s
         previous_interval_s = intervals_s.pop(task_index, 0.0)
-        if (session := self._choose_session(run, task_index)) is None:
+        is_pinned = _should_pin_task(run, task_index)
+        choose_session = self._choose_session if is_pinned else self._choose_restore_session
+        if (session := choose_session(run, task_index)) is None:
             if previous_interval_s:  # It was on offer, and that worker is gone.
                 self._update_decline(run, task_index)
             if self._is_permanently_declined(run, task_index):
                 self._add_command(AbandonDeclinedTask(run.run_id, task_index, handle.epoch))
             return REPEAT_INTERVAL_S
-        handles[session, run.run_id, _should_pin_task(run, task_index)].append(handle)
+        handles[session, run.run_id, is_pinned].append(handle)
         interval_s = min(2 * previous_interval_s or REPEAT_INTERVAL_S, MAX_REPEAT_INTERVAL_S)
         intervals_s[task_index] = interval_s
         return interval_s
@@ -202,6 +207,14 @@ class DirectedOffers:
             if session.load.slot_count >= template.cpu_count
             and session.load.memory_limit >= template.memory_size
         )
+
+    def _choose_restore_session(self, run: ActiveRun, task_index: int) -> WorkerSession | None:
+        """One worker places all the due restores of a run together, as it would a new run."""
+        template, cpu_type = run.get_template(task_index), run.get_producer_cpu_type(task_index)
+        key = run.run_id, cpu_type, template.cpu_count, template.memory_size
+        if key not in self._restore_sessions:
+            self._restore_sessions[key] = self._choose_session(run, task_index)
+        return self._restore_sessions[key]
 
     def _choose_session(self, run: ActiveRun, task_index: int) -> WorkerSession | None:
         """Prefer a worker, then a host, that has not failed the task, then the producer's CPU."""

@@ -6,7 +6,6 @@ from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.sessions import WorkerSession
 from caravel.store.runs.recovery import (
     list_needed_outputs,
-    list_redirected_outputs,
     list_released_outputs,
 )
 from caravel.store.runs.run import ActiveRun
@@ -74,10 +73,7 @@ def build_ownership(
         }
         if run_id in heartbeat.deferred_run_ids:
             report.memory_need = hints.build_memory_need(len(session.group.sessions))
-        if remaining_count > 0 and (
-            outputs := list_needed_outputs(hints.run, worker_id)
-            + list_redirected_outputs(hints.run, worker_id)
-        ):
+        if remaining_count > 0 and (outputs := list_needed_outputs(hints.run, worker_id)):
             ownership.needed_outputs[run_id] = outputs[:remaining_count]
             remaining_count -= len(outputs)
         ownership.runs.append(report)

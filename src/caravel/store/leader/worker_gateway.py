@@ -11,6 +11,7 @@ from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import Load, TaskHandle
 from caravel.protocol.plan import Plan
+from caravel.protocol.recovery_messages import StoredOutputs
 from caravel.protocol.speeds import SpeedReport
 from caravel.protocol.tasks import TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import (
@@ -40,8 +41,10 @@ from caravel.store.leader.directed_offers import DirectedOffers
 from caravel.store.leader.heartbeat_replies import build_ownership, list_output_corrections
 from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.shard_hints import Outbox, ShardHints
+from caravel.store.leader.lineage_copies import LineageCopies
 from caravel.store.leader.log_budgets import LogBudgets
 from caravel.store.leader.offers import TaskOffers
+from caravel.store.leader.restore_planner import RestorePlanner
 from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.leader.silence_limit import (
@@ -95,6 +98,8 @@ class WorkerGateway:
             batcher.add_command,
             self._relay.pending_runs,
         )
+        self._restore_planner = RestorePlanner(state.table, self.registry, batcher.add_command)
+        self.lineage_copies = LineageCopies(self.registry)
         self._waiting_workers = WaitingWorkers()
         self._exited_ids: set[WorkerId] = set()  # Until their release is proposed.
         self.running_tasks = RunningTaskReader(self.registry)
@@ -130,6 +135,7 @@ class WorkerGateway:
         for result in effects.final_results:
             self.hints.remove_run(result.info.id)
             self._directed_offers.remove_run(result.info.id)
+            self.lineage_copies.remove_run(result.info.id)
         for run_id in effects.added_run_ids:
             self.offers.offer_run(run_id)
         if effects.released_worker_ids:
@@ -137,6 +143,7 @@ class WorkerGateway:
         if effects.directed_tasks:
             self._directed_offers.add_tasks(effects.directed_tasks)
             self._directed_offers.send_due_offers()
+            self._restore_planner.add_runs(run_id for run_id, _ in effects.directed_tasks)
         for worker_id, error_text in effects.worker_errors:
             if session := self.registry.sessions.get(worker_id):
                 session.record_local_failure(error_text)
@@ -149,6 +156,9 @@ class WorkerGateway:
                     hints = self.hints.get_run_hints(run_id := message.run_id)
                 if hints and message.committed_index is not None:
                     self.hints.record_commit(hints, message.committed_index, outbox)
+                    self.lineage_copies.record_output(hints.run, message.committed_index)
+                elif hints and message.restored_index is not None:
+                    self.lineage_copies.record_output(hints.run, message.restored_index, True)
                 elif message.committed_index is not None:
                     self.hints.record_final_commit(message.run_id, message.committed_index)
                 self._send_result(sessions.get(worker_id), message, hints)
@@ -218,7 +228,7 @@ class WorkerGateway:
     def handle_releases(self, worker_ids: list[WorkerId]) -> None:
         self._releasing_ids.difference_update(worker_ids)
         for worker_id in worker_ids:
-            self.send_messages(self.hints.remove_worker(worker_id))
+            self.hints.remove_worker(worker_id)
             if (session := self.registry.sessions.get(worker_id)) and session.heartbeat_at:
                 session.heartbeat.is_complete = True
                 self._answer_heartbeat(session)
@@ -239,6 +249,8 @@ class WorkerGateway:
         offer_delay_s = OVERLOAD_OFFER_DELAY_S if self._batcher.is_overloaded() else 0.0
         self.offers.repeat_due_offers(offer_delay_s, self._relay.pending_runs)
         self._directed_offers.handle_tick(offer_delay_s)
+        self._restore_planner.handle_tick()
+        self.lineage_copies.handle_tick()
         self._shards = self._get_shards()
 
     def _resume_sessions(self) -> None:
@@ -344,6 +356,8 @@ class WorkerGateway:
                 self.send_messages(self.hints.record_collector(message))
             case RequestPin():
                 grant_pin(self._batcher, session.connection, message)
+            case StoredOutputs():
+                self._restore_planner.handle_answer(worker_id, message)
             case RunningTasks():
                 self.running_tasks.handle_reply(message)
             case Register():

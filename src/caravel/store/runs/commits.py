@@ -31,6 +31,7 @@ def commit_task(run: ActiveRun, command: CommitTask) -> CommandResult:
         return CommandResult(command.request_id, [], [], are_receipts_stale=True)
     result = run.build_result(command.request_id, ready_indices, command.spec_count)
     result.is_output_rejected = not _has_committed_digest(run, command)
+    result.restored_index = None if result.is_output_rejected else task_index
     return result
 
 

@@ -22,6 +22,13 @@ def is_holder_released(run: ActiveRun, output: OutputReference) -> bool:
     return output.holder not in run.context.live_worker_ids
 
 
+def is_output_lost(run: ActiveRun, output: OutputReference) -> bool:
+    """Like `is_holder_released`, but also for an output that no worker stores any more."""
+    if output.holder is None and run.context.rules.version >= 5:
+        return not output.is_durable
+    return is_holder_released(run, output)
+
+
 def has_holder_exited(run: ActiveRun, holder: WorkerId) -> bool:
     is_live = holder in run.context.live_worker_ids
     return not is_live and run.record.released_holders.get(holder, False)
@@ -48,7 +55,7 @@ def may_holder_return(run: ActiveRun, output: OutputReference) -> bool:
 def redirect_to_copy(
     run: ActiveRun, output: OutputReference, reporters: list[WorkerId]
 ) -> OutputReference | None:
-    """Replace a released holder by a reader, whose cached copy would spare the whole lineage."""
+    """Replace a released holder by a reader, which may have a copy. Version 5 asks instead."""
     if not run.context.rules.max_tried_copy_count:
         return None
     faults = run.get_fault_counts(output.task_index)
@@ -76,6 +83,7 @@ def find_untried_reader(
     for successor in run.get_successors(output.task_index):
         commit, assignment = run.record.commits[successor], run.record.assignments.get(successor)
         reader = commit.worker_id if commit else assignment.owner if assignment else None
-        if reader in run.context.live_worker_ids and reader not in excluded_ids:
+        may_have_copy = run.context.rules.version < 5 or reader in run.record.unsurveyed_ids
+        if may_have_copy and reader in run.context.live_worker_ids and reader not in excluded_ids:
             return reader
     return None

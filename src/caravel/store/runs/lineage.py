@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 
 from caravel.protocol.identifiers import WorkerId, get_cpu_type
-from caravel.store.runs.holders import is_holder_released, move_output, redirect_to_copy
+from caravel.store.runs.holders import is_output_lost, move_output, redirect_to_copy
 from caravel.store.runs.record import Assignment
 from caravel.store.runs.run import ActiveRun
 
@@ -21,6 +21,12 @@ def start_restore(run: ActiveRun, task_index: int, owner: WorkerId | None) -> As
         for input_index in run.get_inputs(task_index):
             run.record.pending_reader_counts[input_index] += 1
     return run.ownership.assign_task(task_index, owner)
+
+
+def request_plan(run: ActiveRun, task_index: int) -> None:
+    """Leave a new restore to the leader, which first asks the workers for copies and evictions."""
+    run.ownership.defer_restore(task_index)
+    run.context.directed_tasks.append((run.run_id, task_index))
 
 
 def expect_restores(run: ActiveRun, task_indices: Iterable[int]) -> None:
@@ -43,9 +49,12 @@ def expect_restores(run: ActiveRun, task_indices: Iterable[int]) -> None:
 
 
 def restore_lineage(
-    run: ActiveRun, task_indices: Iterable[int], max_duration_s: float = math.inf
+    run: ActiveRun,
+    task_indices: Iterable[int],
+    max_duration_s: float = math.inf,
+    needs_plan: bool = False,
 ) -> None:
-    """Restore the inputs of `task_indices` whose holder is released, and in turn their inputs.
+    """Restore the lost inputs of `task_indices`, and without `needs_plan` in turn their inputs.
 
     An output whose task took longer than `max_duration_s` is left for its reader to report.
     A restore is blocked until its inputs are restored. A task that has never committed is not:
@@ -57,15 +66,18 @@ def restore_lineage(
         awaited_indices = []
         for index in run.get_inputs(task_index):
             output, commit = record.outputs[index], record.commits[index]
-            if output is None or not is_holder_released(run, output):
+            if output is None or not is_output_lost(run, output):
                 continue
             if index not in record.assignments:
                 is_long = commit is not None and commit.duration_s > max_duration_s
                 if redirect_to_copy(run, output, []) or is_long:
                     continue
                 start_restore(run, index, None)
-                run.request_directed_offer(index)
-                pending_indices.append(index)
+                if needs_plan:
+                    request_plan(run, index)
+                else:
+                    run.request_directed_offer(index)
+                    pending_indices.append(index)
             awaited_indices.append(index)
         is_restore = record.outputs[task_index] is not None
         if awaited_indices and is_restore and not record.assignments[task_index].delay_s:

@@ -2,8 +2,6 @@
 
 from collections.abc import Collection
 
-from msgspec.structs import replace
-
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import HoldersSuspected
@@ -35,9 +33,10 @@ def release_worker(
         if run.record.pending_reader_counts[output.task_index] and not output.is_durable:
             restore_awaited_output(run, output.task_index)
     if held_outputs and run.context.rules.version >= 3 and run.record.finished_at is None:
-        assignments = run.record.assignments
-        unowned_indices = [index for index in assignments if assignments[index].owner is None]
-        restore_lineage(run, unowned_indices, run.context.rules.max_unreported_restore_ms / 1000)
+        rules, assignments = run.context.rules, run.record.assignments.items()
+        unowned_indices = [index for index, x in assignments if not (x.owner or x.is_unplanned)]
+        max_duration_s = rules.max_unreported_restore_ms / 1000
+        restore_lineage(run, unowned_indices, max_duration_s, needs_plan=rules.version >= 5)
 
 
 def _release_task(
@@ -97,26 +96,10 @@ def list_released_outputs(
     """Return those of `task_indices` whose output is consumed, or has another holder."""
     record, released_indices = run.record, []
     for index in task_indices:
-        if 0 <= index < len(record.outputs) and (output := record.outputs[index]):
-            faults = record.fault_counts.get(index)
-            is_holder = worker_id in (output.holder, faults and faults.lost_holder)
-            if not (is_holder and record.pending_reader_counts[index]):
-                released_indices.append(index)
+        output = record.outputs[index] if 0 <= index < len(record.outputs) else None
+        if output and not (output.holder == worker_id and record.pending_reader_counts[index]):
+            released_indices.append(index)
     return released_indices
-
-
-def list_redirected_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReference]:
-    """Return the needed outputs that a reader, which may have no copy, took over from `holder`."""
-    record = run.record
-    return [
-        replace(output, holder=holder)
-        for index, faults in record.fault_counts.items()
-        if faults.lost_holder == holder
-        and record.pending_reader_counts[index]
-        and (output := record.outputs[index])
-        and output.holder != holder
-        and not output.is_durable
-    ]
 
 
 def list_needed_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReference]:

@@ -16,6 +16,7 @@ from caravel.store.runs.holders import (
 from caravel.store.runs.lineage import (
     list_blocked_readers,
     mark_chained_restores,
+    request_plan,
     restore_lineage,
     start_restore,
     unblock_readers,
@@ -40,7 +41,10 @@ def restore_outputs(run: ActiveRun, command: RestoreOutputs) -> list[int]:
         if assignment is None and (copy := redirect_to_copy(run, output, [reporter])):
             moved_outputs.append(copy)
             continue
-        if assignment is None:
+        if assignment is None and run.context.rules.version >= 5:
+            assignment = start_restore(run, task_index, None)
+            request_plan(run, task_index)
+        elif assignment is None:
             assignment = _start_reported_restore(run, output, reporter)
             if assignment.owner == reporter:
                 owned_indices.append(task_index)
@@ -56,7 +60,8 @@ def restore_outputs(run: ActiveRun, command: RestoreOutputs) -> list[int]:
 def _start_reported_restore(
     run: ActiveRun, output: OutputReference, reporter: WorkerId
 ) -> Assignment:
-    task_index, is_local = output.task_index, _should_restore_on_reporter(run, output, reporter)
+    """Only entries before version 5 start a restore without a plan."""
+    task_index, is_local = output.task_index, should_restore_on_reporter(run, output, reporter)
     assignment = start_restore(run, task_index, reporter if is_local else None)
     if not is_local:
         run.request_directed_offer(task_index)
@@ -67,9 +72,7 @@ def _start_reported_restore(
     return assignment
 
 
-def _should_restore_on_reporter(
-    run: ActiveRun, output: OutputReference, reporter: WorkerId
-) -> bool:
+def should_restore_on_reporter(run: ActiveRun, output: OutputReference, reporter: WorkerId) -> bool:
     if get_cpu_type(reporter) == run.get_producer_cpu_type(output.task_index):
         return True
     # A partition may hide every result but the reporter's own.
@@ -91,7 +94,9 @@ def restore_awaited_output(run: ActiveRun, task_index: int) -> None:
     is_unread = version > 1 and all(record.ready_indices[index] is None for index in successors)
     if (assignment := record.assignments.get(task_index)) is None:
         assignment = start_restore(run, task_index, None)
-        if not is_unread:
+        if version >= 5:
+            request_plan(run, task_index)
+        elif not is_unread:
             run.request_directed_offer(task_index)
     elif version < 3:
         return

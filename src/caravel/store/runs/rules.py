@@ -13,7 +13,8 @@ class ApplyRules(FrozenRecord, frozen=True):
 
     # Selects the transitions. In version 1 a retry stays on its worker, no output is replaced, and
     # a run completes without waiting for its restores. Before version 3 no restore is cancelled,
-    # and each lost ancestor of a restore needs a report of its own.
+    # and each lost ancestor of a restore needs a report of its own. Before version 5 a restore
+    # starts without `PlanRestores`, and each evicted ancestor needs a report.
     version: int
     max_run_log_size: int
     max_reported_function_count: int
@@ -28,7 +29,7 @@ class ApplyRules(FrozenRecord, frozen=True):
     max_plan_size: int = 0
     max_total_failure_size: int = 0
     min_failure_text_length: int = 200
-    max_tried_copy_count: int = 0  # Readers that are asked for a lost output before its restore.
+    max_tried_copy_count: int = 0  # Readers tried for a lost output, before version 5 had surveys.
     # A needless restore delays its run by its duration, so a longer one waits for a failed fetch.
     max_unreported_restore_ms: int = 0
     # A task tries this many workers whose machines fail it. A repeat on one counts as a crash.
@@ -51,7 +52,6 @@ CURRENT_RULES = ApplyRules(
     max_plan_size=limits.MAX_PLAN_SIZE,
     max_total_failure_size=run_data_limits.MAX_TOTAL_FAILURE_SIZE,
     min_failure_text_length=run_data_limits.MIN_FAILURE_TEXT_LENGTH,
-    max_tried_copy_count=3,
     max_unreported_restore_ms=2000,
     max_faulty_worker_count=limits.MAX_EXCLUDED_WORKER_COUNT,
     max_total_remainder_size=2 * output_forms.MAX_TOTAL_REMAINDER_SIZE,

@@ -32,6 +32,7 @@ from caravel.store.runs.record import (
     encode_record,
 )
 from caravel.store.runs.reports import list_blob_ids
+from caravel.store.runs.restore_plans import PlanRestores, plan_restores
 from caravel.store.runs.reuse import import_outputs, reuse_durable_outputs
 from caravel.store.runs.run import ActiveRun
 
@@ -153,6 +154,10 @@ class RunTable:
         if run := self.runs.get(run_id):
             attempts.abandon_declined_task(run, task_index, epoch)
             self._finish_command(run)
+
+    def plan_restores(self, command: PlanRestores) -> None:
+        if run := self.runs.get(command.run_id):
+            plan_restores(run, command)
 
     def cancel_run(
         self, run_id: RunId, user: str, logs: Iterable[TaskLog] = (), slot_s: float = 0.0

@@ -3,6 +3,7 @@
 import math
 
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.recovery_messages import ListOutputs, StoredOutputs, UpdateLineageCopies
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import (
     CommandResult,
@@ -105,6 +106,12 @@ class Scheduler:
             self._heartbeats.send_heartbeat(shard_index)
         elif type(message) is JoinOpened:
             self.placer.choose_collector(message)
+        elif type(message) is ListOutputs:
+            fingerprints = self._runner.list_fingerprints(message.run_id)
+            reply = StoredOutputs(message.run_id, message.request_id, fingerprints)
+            self._host.send_to_store(shard_index, reply)
+        elif type(message) is UpdateLineageCopies:
+            self.dispatcher.restores.update_lineage_copies(message)
         elif type(message) is OutputsMoved and (run := self.state.runs.get(message.run_id)):
             self.dispatcher.restores.handle_outputs_moved(run, message.outputs)
         self._advance()

@@ -27,7 +27,6 @@ from caravel.protocol.worker_messages import (
     Offer,
     StoreToWorker,
 )
-from caravel.store.leader.hints.copies import list_adoption_requests
 from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.urgency import UserBacklogs
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
@@ -80,14 +79,9 @@ class ShardHints:
             usage_s = work_s / self._registry.count_pool_slots(hints.run.record)
             self.backlogs.remove_run(header.user, header.pool, hints.work_s, usage_s)
 
-    def remove_worker(self, worker_id: WorkerId) -> Outbox:
-        """Return the requests to adopt the released worker's outputs."""
-        outbox: Outbox = []
+    def remove_worker(self, worker_id: WorkerId) -> None:
         for hints in self._runs.values():
             hints.homes.remove_worker(worker_id)
-            if worker_id in hints.run.record.released_holders:
-                outbox += list_adoption_requests(hints.run, hints.homes.collectors, worker_id)
-        return outbox
 
     def record_commit(self, hints: RunHints, task_index: int, outbox: Outbox) -> None:
         record = hints.run.record
