@@ -63,7 +63,7 @@ def test_stopped_worker_is_named_and_avoided_until_it_recovers():
             wait_until(lambda: read_metric("worker_slow"))
             speed = read_row()["worker"]["speed"]
             assert speed["slow_resources"] == ["cpu"] and speed["cpu_speed"] < 0.67
-            assert "slow cpu" in run_caravel(*arguments).stdout.splitlines()[-1]
+            assert "slow cpu (" in run_caravel(*arguments).stdout.splitlines()[-1]
             assert count_executions() == 0
         wait_until(lambda: not read_metric("worker_slow"))
         wait_until(count_executions)

@@ -630,12 +630,12 @@ def test_slow_worker_is_listed_first_with_its_speeds(page, dashboard_url):
     def add_verdict(route):
         report = route.fetch().json()
         speed = {"cpu_speed": 0.48, "send_rate": 12e6, "slow_resources": ["cpu", "uplink"]}
-        report["workers"][-1]["speed"].update(speed)
+        report["workers"][-1]["speed"].update(speed, cpu_limit="steal time")
         route.fulfill(json=report)
 
     page.route("**/api/cluster?*", add_verdict)
     page.goto(f"{dashboard_url}#/cluster")
-    expected_text = re.compile("worker-3.*slow.*48%.*12 MB/s.*Slow CPU and uplink")
+    expected_text = re.compile(r"worker-3.*slow.*48%.*12 MB/s.*Slow CPU \(steal time\) and uplink")
     wait_for_text(page, "#workers tbody tr:first-child", expected_text)
     wait_for_text(page, "#workers tbody tr:last-child [data-label='CPU speed']", re.compile(r"\d%"))
     page.unroute_all(behavior="ignoreErrors")

@@ -32,11 +32,11 @@ class MeasuredWorker(Worker):
             self._execute_task(spec)
 
     def measure_speed(self, is_slow):
-        return self.cpu_speed
+        return self.cpu_speed, None
 
-    def probe_link(self, direction, peer_ids, on_rate):
+    def probe_link(self, request, on_rate):
         self._system.counters["link probes"] += 1
-        self.process.call_later(PROBE_DURATION_S, on_rate, self.link_rates[direction])
+        self.process.call_later(PROBE_DURATION_S, on_rate, self.link_rates[request.direction])
 
     def _handle_tick(self):
         super()._handle_tick()
@@ -63,7 +63,7 @@ class ErraticWorker(MeasuredWorker):
             direction = random.choice(LINK_DIRECTIONS)
             self.link_rates[direction] = random.choice([1, 10**7, 10**9, 10**9])
             self.peak_rates[direction].reset_rate(random.choice([10**7, 10**9]))
-        return getattr(self, "reported_speed", 1.0)
+        return getattr(self, "reported_speed", 1.0), None
 
 
 @contextlib.contextmanager

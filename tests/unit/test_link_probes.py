@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from caravel.protocol.limits import MIB
-from caravel.protocol.speeds import LINK_DIRECTIONS
+from caravel.protocol.speeds import LINK_DIRECTIONS, ProbeLink
 from caravel.worker.speeds import link_probes
 from caravel.worker.speeds.link_probes import LinkProbes
 from tests.data_support import run_in_event_loop, start_nodes
@@ -20,12 +20,12 @@ def allow_slow_machine(monkeypatch):
     monkeypatch.setattr(link_probes, "_read_interface_sizes", lambda direction: {})
 
 
-async def measure_rates(nodes, direction):
+async def measure_rates(nodes, direction, sufficient_rate=1):
     """Return the results of one probe by the first of `nodes`."""
     prober, *_ = [LinkProbes(node.plane.endpoint) for node in nodes]
     rates, earlier_tasks = [], asyncio.all_tasks()
     peer_ids = [node.worker_id for node in nodes[1:]]
-    prober.probe_link(direction, peer_ids, rates.append)
+    prober.probe_link(ProbeLink(direction, peer_ids, sufficient_rate), rates.append)
     [task] = asyncio.all_tasks() - earlier_tasks
     await task
     return rates
@@ -47,11 +47,11 @@ async def test_probe_gives_a_rate_and_leaves_no_socket(tmp_path, direction, uses
 
 
 @run_in_event_loop
-async def test_rate_includes_the_other_traffic_of_the_interface(tmp_path, monkeypatch):
-    sizes = iter([0, 10**15])
+async def test_rate_is_the_best_interval_of_all_traffic_on_the_interface(tmp_path, monkeypatch):
+    sizes = iter([0, 0, 0, 10**15])  # A third interval would be needless.
     monkeypatch.setattr(link_probes, "_read_interface_sizes", lambda _: {"eth0": next(sizes)})
     async with start_nodes(tmp_path, 3) as nodes:
-        [rate] = await measure_rates(nodes, "uplink")
+        [rate] = await measure_rates(nodes, "uplink", sufficient_rate=10**12)
         assert rate > 10**13
 
 

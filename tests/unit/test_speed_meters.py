@@ -44,7 +44,7 @@ class Machine:
             rows += [f"cpu{i} {' '.join(map(str, self.times))} 0 0" for i in range(CORE_COUNT)]
             rows += [f"cpu{CORE_COUNT} {1000 * sum(self.times)} 0 0 0 0 0 0 0 0 0", "intr 1 2"]
             (self.root / "proc/stat").write_text("\n".join(rows))
-            speed = self.meter.measure_speed(is_slow)
+            speed, self.limit = self.meter.measure_speed(is_slow)
             self.clock.run_for(SAMPLE_S)
         return speed
 
@@ -54,14 +54,15 @@ class Machine:
     [
         pytest.param({}, 4, 1, id="idle"),
         pytest.param({"nice": 70, "system": 20, "softirq": 10}, 8, 1, id="dense tiles"),
-        pytest.param({"user": 5, "nice": 5, "softirq": 80}, 4, 0.95, id="busy link"),
+        pytest.param({"user": 5, "nice": 5, "softirq": 90}, 4, 1, id="busy link"),
         pytest.param({"nice": 5, "iowait": 90}, 4, 1, id="tasks that wait for I/O"),
         pytest.param({"nice": 20, "steal": 30}, 4, 0.4, id="steal time"),
         pytest.param({"steal": 1}, 4, 0.6, id="steal time at the least demand"),
-        pytest.param({"user": 60}, 4, 0.4, id="neighbor of an idle worker"),
+        pytest.param({"user": 60, "nice": 10}, 4, 1, id="neighbor beside idle cores"),
         pytest.param({"user": 60, "nice": 40}, 8, 0.4, id="neighbor of a busy worker"),
+        pytest.param({"user": 60, "nice": 25}, 4, 0.7, id="neighbor beside few idle cores"),
         pytest.param({"user": 100}, 4, 0.3, id="neighbor on all cores"),
-        pytest.param({"user": 50}, 2, 1, id="neighbor that leaves a core per slot"),
+        pytest.param({"user": 50, "nice": 50}, 2, 1, id="neighbor that leaves a core per slot"),
     ],
 )
 def test_cpu_speed_follows_the_kernel_counters(
@@ -70,6 +71,16 @@ def test_cpu_speed_follows_the_kernel_counters(
     machine = Machine(tmp_path, monkeypatch, slot_count)
     assert machine.measure_speed(**percentages) == pytest.approx(expected_speed)
     assert machine.measure_speed() == 1
+
+
+def test_neighbor_still_counts_once_the_tasks_have_left(tmp_path, monkeypatch):
+    machine = Machine(tmp_path, monkeypatch)
+    machine.measure_speed(user=50, nice=50)
+    assert machine.measure_speed(20, user=50) < 0.65 and machine.limit == "other processes"
+    assert (machine.measure_speed(60, user=50), machine.limit) == (1, None)
+    machine.measure_speed(user=50, nice=50)
+    machine.measure_speed()
+    assert machine.measure_speed(user=50) == 1
 
 
 def test_cpu_speed_follows_the_quota(tmp_path, monkeypatch):

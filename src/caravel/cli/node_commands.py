@@ -178,8 +178,10 @@ def _describe_worker(worker: WorkerInfo) -> _NodeRow:
     )
     if worker.pool != DEFAULT_POOL:
         detail += f", pool={worker.pool}"
-    if worker.speed and worker.speed.slow_resources:
-        detail += f"; slow {' and '.join(worker.speed.slow_resources)}, so tasks avoid it"
+    if (speed := worker.speed) and speed.slow_resources:
+        limit = f" ({speed.cpu_limit})" if speed.cpu_limit else ""
+        names = " and ".join(speed.slow_resources).replace("cpu", f"cpu{limit}")
+        detail += f"; slow {names}, so tasks avoid it"
     if worker.local_failure_count:
         detail += (
             f"; failed {worker.local_failure_count} tasks that succeeded elsewhere "

@@ -11,6 +11,7 @@ MIN_PROBE_PEER_COUNT = 2  # With one peer, a low rate could be that peer's.
 
 LinkDirection = Literal["downlink", "uplink"]
 SpeedResource = Literal["cpu", "downlink", "uplink"]
+CpuLimit = Literal["stalls", "steal time", "other processes", "cgroup quota"]
 LINK_DIRECTIONS: tuple[LinkDirection, ...] = "downlink", "uplink"
 
 
@@ -24,6 +25,7 @@ class WorkerSpeed(Record):
     start_delay_s: float = 0.0  # The usual slot time of a task outside its function.
     slow_resources: tuple[SpeedResource, ...] = ()  # In these it is far below its pool's median.
     cpu_factor: float = 1.0  # The median `cpu_speed` over its own if its CPU is slow, else 1.
+    cpu_limit: CpuLimit | None = None  # The largest reason why `cpu_speed` is below 1.
 
     def get_link_rate(self, direction: LinkDirection) -> int:
         return self.receive_rate if direction == "downlink" else self.send_rate
@@ -48,3 +50,4 @@ class ProbeLink(Message):
 
     direction: LinkDirection
     peer_ids: list[WorkerId]
+    sufficient_rate: int  # The probe ends early once it has reached this rate.

@@ -122,6 +122,11 @@ function isSlow({ speed }) {
   return speed?.slow_resources.length > 0;
 }
 
+function describeSlowness({ slow_resources, cpu_limit }) {
+  const cpuText = cpu_limit ? `CPU (${cpu_limit})` : "CPU";
+  return `Slow ${slow_resources.join(" and ").replace("cpu", cpuText)}, so tasks avoid it`;
+}
+
 function formatSpeeds(speed) {
   if (!speed) return [null, null, null];
   const formatRate = (rate) => (rate ? `${formatCount(rate / 1e6)} MB/s` : null);
@@ -131,7 +136,7 @@ function formatSpeeds(speed) {
 function createWorkerCells(worker, now) {
   const failureCount = worker.local_failure_count;
   const problems = [
-    isSlow(worker) && `Slow ${worker.speed.slow_resources.join(" and ").replace("cpu", "CPU")}, so tasks avoid it`,
+    isSlow(worker) && describeSlowness(worker.speed),
     failureCount &&
       `Failed ${formatCount(failureCount)} tasks that succeeded elsewhere (last: ${worker.local_failure_text})`,
   ];

@@ -37,6 +37,7 @@ RECOVERY_COUNT = 10
 MIN_GROUP_SIZE = 3
 MAX_SLOW_WORKER_SHARE = 0.1  # But at least one worker.
 REFERENCE_RATE_COUNT = 8  # With fewer rates, unmeasured links are probed to get a median.
+SUFFICIENT_RATE_FACTOR = 1.5  # Times the threshold: the rate at which a probe can end.
 PROBE_PEER_COUNT = 4
 PROBE_PEER_SAMPLE_SIZE = 32
 WORKERS_PER_PROBE = 250  # Each comparison starts one probe for this many workers.
@@ -216,7 +217,8 @@ class _GroupComparison:
             link.probe_interval_s = min(max(interval_s, MIN_PROBE_INTERVAL_S), MAX_PROBE_INTERVAL_S)
             link.probed_at = now
             if len(peer_ids := self._choose_peers(record.session)) >= MIN_PROBE_PEER_COUNT:
-                record.session.connection.send(ProbeLink(direction, peer_ids))
+                rate = int(SUFFICIENT_RATE_FACTOR * self._thresholds[direction])
+                record.session.connection.send(ProbeLink(direction, peer_ids, rate))
             if not (max_count := max_count - 1):
                 return
 

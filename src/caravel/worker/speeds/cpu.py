@@ -7,7 +7,6 @@ import contextlib
 import math
 import operator
 import os
-import statistics
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
@@ -15,6 +14,7 @@ from typing import NamedTuple
 
 from caravel.configuration.machine_capacity import get_cpu_quota
 from caravel.executor.process_status import CLOCK_TICK_S
+from caravel.protocol.speeds import CpuLimit
 from caravel.worker.data.clock import Clock
 
 SAMPLE_COUNT = 3  # The median ignores one pause, however long.
@@ -22,6 +22,12 @@ SAMPLE_COUNT = 3  # The median ignores one pause, however long.
 # sample, until it has recovered.
 PROBE_DURATION_S = 0.1
 MIN_PROBED_STEAL_SHARE = 0.1
+# Neighbors delay tasks only while the cores are nearly saturated. Between these shares of idle
+# time they count in part: with a step, workers that share cores could get different speeds.
+SATURATED_IDLE_SHARE, UNSATURATED_IDLE_SHARE = 0.05, 0.25
+# The cores have idle time again once the tasks have left, so a loss to neighbors falls only by
+# this much per sample, unless they shrink. The tasks that then return are the probe.
+NEIGHBOR_LOSS_DECAY = 0.007
 # Neighbors fill the cores of an idle worker, but cannot keep them all from its tasks.
 MIN_FREE_CORE_SHARE = 0.3
 IDLE_QUOTA_INTERVAL_S = 7.0  # Reading the quota costs more than the rest of a sample.
@@ -39,6 +45,11 @@ class CoreTimes(NamedTuple):
     irq: int = 0
     softirq: int = 0
     steal: int = 0
+
+    def compute_saturation(self) -> float:
+        idle_share = (self.idle + self.iowait) / max(sum(self), 1)
+        ramp_width = UNSATURATED_IDLE_SHARE - SATURATED_IDLE_SHARE
+        return min(max((UNSATURATED_IDLE_SHARE - idle_share) / ramp_width, 0.0), 1.0)
 
     def compute_steal_share(self) -> float:
         """Return the share of the requested time that the hypervisor has withheld."""
@@ -85,22 +96,23 @@ class CpuMeter:
         self._quota, self._quota_read_at = math.inf, -math.inf
         self._cores: set[int] = set()  # Of `_times`.
         self._times = CoreTimes()
-        self._speeds = deque([1.0] * SAMPLE_COUNT, maxlen=SAMPLE_COUNT)
+        self._samples = deque[tuple[float, CpuLimit | None]]([(1.0, None)] * SAMPLE_COUNT)
         self._steal_shares = deque([0.0], maxlen=SAMPLE_COUNT)
-        self._probe_end_time = 0.0
+        self._probe_end_time = self._neighbor_loss = 0.0
 
-    def measure_speed(self, is_slow: bool) -> float:
+    def measure_speed(self, is_slow: bool) -> tuple[float, CpuLimit | None]:
         now = self._clock.get_time()
         if is_slow or self._is_busy() or now >= self._quota_read_at + IDLE_QUOTA_INTERVAL_S:
             with contextlib.suppress(OSError):  # For example, no file descriptor is free.
                 self._quota, self._quota_read_at = get_cpu_quota(self._root), now
-        self._add_sample()
+        self._samples.popleft()
+        self._samples.append(self._take_sample())
         if is_slow and max(self._steal_shares) > MIN_PROBED_STEAL_SHARE:
             self._probe_end_time = now + PROBE_DURATION_S
             self._spin_event_loop()
-        return statistics.median(self._speeds)
+        return sorted(self._samples, key=lambda sample: sample[0])[SAMPLE_COUNT // 2]
 
-    def _add_sample(self) -> None:
+    def _take_sample(self) -> tuple[float, CpuLimit | None]:
         cores = os.sched_getaffinity(0)
         times, interval_times = _read_core_times(self._stat_descriptor, cores), CoreTimes()
         if cores == self._cores:  # `iowait` can decrease.
@@ -108,12 +120,20 @@ class CpuMeter:
         self._cores, self._times = cores, times
         needed_count = min(self._slot_count, len(cores))
         free_count = len(cores) * (1 - interval_times.compute_neighbor_share())
-        free_share = max(free_count / needed_count, MIN_FREE_CORE_SHARE)
-        core_share = min(free_share, self._quota / needed_count, 1.0)
+        max_loss = 1 - min(max(free_count / needed_count, MIN_FREE_CORE_SHARE), 1.0)
+        earlier_loss = min(self._neighbor_loss - NEIGHBOR_LOSS_DECAY, max_loss)
+        self._neighbor_loss = max(earlier_loss, interval_times.compute_saturation() * max_loss)
         self._steal_shares.append(interval_times.compute_steal_share())
-        # Steal time also makes timers late, so the two shares overlap.
-        lost_share = max(self._steal_shares[-1], self._take_stalled_share())
-        self._speeds.append(core_share * (1 - lost_share))
+        shares: dict[CpuLimit, float] = {
+            "other processes": 1 - self._neighbor_loss,
+            "cgroup quota": self._quota / needed_count,
+            "steal time": 1 - self._steal_shares[-1],
+            "stalls": 1 - self._take_stalled_share(),
+        }
+        # Steal time also makes timers late, so those two overlap, as do the other two.
+        speed = min(shares["other processes"], shares["cgroup quota"])
+        speed *= min(shares["steal time"], shares["stalls"])
+        return speed, min(shares, key=shares.__getitem__) if speed < 1 else None
 
     def _spin_event_loop(self) -> None:
         if self._clock.get_time() < self._probe_end_time:

@@ -10,15 +10,17 @@ from collections.abc import Callable
 
 import psutil
 
-from caravel.protocol.identifiers import WorkerId, get_worker_address
+from caravel.protocol.identifiers import get_worker_address
 from caravel.protocol.limits import KIB
-from caravel.protocol.speeds import MIN_PROBE_PEER_COUNT, LinkDirection
+from caravel.protocol.speeds import MIN_PROBE_PEER_COUNT, LinkDirection, ProbeLink
 from caravel.transport.bulk_endpoint import BulkEndpoint
 from caravel.transport.bulk_stream import BulkHandler, BulkStream
 
 CONNECT_TIMEOUT_S = 2.0
 RAMP_UP_S = 0.05  # For TCP's slow start, and for the burst that a traffic shaper allows.
-MEASUREMENT_S = 0.15
+# The rate is that of the best interval, as in `PeakRate`, since a loss can stall all streams.
+INTERVAL_S = 0.1
+MAX_INTERVAL_COUNT = 4
 MAX_STREAM_AGE_S = CONNECT_TIMEOUT_S + 1.0  # A peer does not rely on the prober's close.
 _BODY = bytes(256 * KIB)
 # The first header of a probe's stream. That of a fetch's stream is a MessagePack array.
@@ -103,15 +105,12 @@ class LinkProbes:
             stream, lambda: create_handler(stream, peer_id)
         )
 
-    def probe_link(
-        self, direction: LinkDirection, peer_ids: list[WorkerId], on_rate: Callable[[int], None]
-    ) -> None:
+    def probe_link(self, request: ProbeLink, on_rate: Callable[[int], None]) -> None:
         if self._task is None or self._task.done():
-            self._task = asyncio.create_task(self._run_probe(direction, peer_ids, on_rate))
+            self._task = asyncio.create_task(self._run_probe(request, on_rate))
 
-    async def _run_probe(
-        self, direction: LinkDirection, peer_ids: list[WorkerId], on_rate: Callable[[int], None]
-    ) -> None:
+    async def _run_probe(self, request: ProbeLink, on_rate: Callable[[int], None]) -> None:
+        direction, peer_ids, rate = request.direction, request.peer_ids, 1
         answers = asyncio.Semaphore(0)
         ends = [_ProbeEnd(direction == "uplink", answers.release) for _ in peer_ids]
         for end, peer_id in zip(ends, peer_ids, strict=True):
@@ -128,10 +127,13 @@ class LinkProbes:
                 for _ in range(MIN_PROBE_PEER_COUNT):
                     await answers.acquire()
             await asyncio.sleep(RAMP_UP_S)
-            start_time, start_sizes = time.monotonic(), read_sizes()
-            await asyncio.sleep(MEASUREMENT_S)
-            size = max([size - start_sizes.get(name, size) for name, size in read_sizes().items()])
-            rate = size / (time.monotonic() - start_time)
+            for _ in range(MAX_INTERVAL_COUNT):
+                start_time, start_sizes = time.monotonic(), read_sizes()
+                await asyncio.sleep(INTERVAL_S)
+                sizes = [size - start_sizes.get(name, size) for name, size in read_sizes().items()]
+                rate = max(rate, int(max(sizes) / (time.monotonic() - start_time)))
+                if rate > request.sufficient_rate:
+                    break
             is_valid = sum([not end.stream.is_closed for end in ends]) >= MIN_PROBE_PEER_COUNT
         except OSError:  # Including the timeout. The leader asks again.
             is_valid = False
@@ -139,4 +141,4 @@ class LinkProbes:
             for end in ends:
                 end.stream.close()
         if is_valid:
-            on_rate(max(int(rate), 1))
+            on_rate(rate)

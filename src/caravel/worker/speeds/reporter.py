@@ -6,9 +6,9 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.speeds import (
     SPEED_SHARD_INDEX,
+    CpuLimit,
     LinkDirection,
     ProbeLink,
     SpeedReport,
@@ -26,14 +26,12 @@ REFRESH_INTERVAL_S = 10.0
 
 
 class CpuSampler(Protocol):
-    def measure_speed(self, is_slow: bool) -> float:
-        """Return `WorkerSpeed.cpu_speed`. `is_slow` is the verdict on the CPU."""
+    def measure_speed(self, is_slow: bool) -> tuple[float, CpuLimit | None]:
+        """Return `cpu_speed` and `cpu_limit`. `is_slow` is the verdict on the CPU."""
 
 
 class LinkProber(Protocol):
-    def probe_link(
-        self, direction: LinkDirection, peer_ids: list[WorkerId], on_rate: Callable[[int], None], /
-    ) -> None:
+    def probe_link(self, request: ProbeLink, on_rate: Callable[[int], None], /) -> None:
         """Call `on_rate` later with the bytes per second, or never if too few peers answer."""
 
 
@@ -65,7 +63,8 @@ class SpeedReporter:
 
     def handle_tick(self) -> None:
         speed, reported = self._speed, self._reported_speed
-        speed.cpu_speed = round(self._cpu.measure_speed("cpu" in speed.slow_resources), 2)
+        cpu_speed, speed.cpu_limit = self._cpu.measure_speed("cpu" in speed.slow_resources)
+        speed.cpu_speed = round(cpu_speed, 2)
         speed.start_delay_s = round(self._scheduler.state.start_delay_s, 3)
         self._update_rates()
         if speed != reported and (
@@ -116,7 +115,7 @@ class SpeedReporter:
             self._update_rates()
             self._send_report(request.direction)
 
-        self._prober.probe_link(request.direction, request.peer_ids, report_rate)
+        self._prober.probe_link(request, report_rate)
 
     def _update_rates(self) -> None:
         self._speed.receive_rate = self._peak_rates["downlink"].rate
