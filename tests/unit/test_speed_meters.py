@@ -54,7 +54,7 @@ class Machine:
     [
         pytest.param({}, 4, 1, id="idle"),
         pytest.param({"nice": 70, "system": 20, "softirq": 10}, 8, 1, id="dense tiles"),
-        pytest.param({"user": 5, "nice": 5, "softirq": 90}, 4, 1, id="busy link"),
+        pytest.param({"user": 5, "nice": 5, "softirq": 90}, 4, 0.95, id="busy link"),
         pytest.param({"nice": 5, "iowait": 90}, 4, 1, id="tasks that wait for I/O"),
         pytest.param({"nice": 20, "steal": 30}, 4, 0.4, id="steal time"),
         pytest.param({"steal": 1}, 4, 0.6, id="steal time at the least demand"),

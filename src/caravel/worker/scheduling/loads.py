@@ -7,7 +7,6 @@ from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT
 from caravel.protocol.placement import URGENCY_MARGIN, Backlog, Load, MoveRequest
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.reservations import list_reservation_ends
-from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import REPORTING, RESERVING
 
@@ -96,7 +95,6 @@ class LoadReporter:
         self,
         state: WorkerState,
         host: SchedulerHost,
-        runner: Runner,
         build_move_request: Callable[[Load, int], MoveRequest | None],
     ) -> None:
         self._build_move_request = build_move_request
@@ -104,7 +102,6 @@ class LoadReporter:
         self._move_requests: dict[int, tuple[float, float]] = {}
         self._state = state
         self._host = host
-        self._runner = runner
         self._report_times: dict[int, float] = {}  # By shard index, as is `_reported_counts`.
         self._reported_counts: dict[int, int] = {}
         self._has_timer = self._has_move_timer = False

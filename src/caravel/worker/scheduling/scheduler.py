@@ -48,7 +48,7 @@ class Scheduler:
     ) -> None:
         state = self.state = WorkerState(worker_id, slot_count, memory_limit)
         self.placer = Placer(state, host, runner)
-        self._loads = LoadReporter(state, host, runner, self.placer.build_move_request)
+        self._loads = LoadReporter(state, host, self.placer.build_move_request)
         self.send_load = self._loads.send_load
         commands = self._commands = CommandSender(host, self._loads)
         self.dispatcher = Dispatcher(state, host, runner, commands, self.placer, self._advance)
