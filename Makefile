@@ -1,16 +1,23 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PYTEST := $(BIN)/pytest --numprocesses auto -rsfE
 
-.PHONY: demo test test-slow test-dask lint benchmark
+.PHONY: demo test test-fast test-slow test-dask bytecode lint benchmark
 
 demo: .venv/installed-examples
 	$(BIN)/python examples/satellite_maps.py $(if $(SCENE),"$(SCENE)")
 
-test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal -rfEs -m 'not slow'
+test: lint test-fast
 
-test-slow: .venv/installed-dev
-	$(BIN)/pytest --numprocesses auto --maxprocesses 6 --dist worksteal -rfEs -m slow
+test-fast: bytecode
+	$(PYTEST) -m 'not slow' $(OPTIONS)
+
+test-slow: bytecode
+	$(PYTEST) -m slow $(OPTIONS)
+
+# With PYTHONDONTWRITEBYTECODE, each of the tests' thousands of processes would compile the source.
+bytecode: .venv/installed-dev
+	$(BIN)/python -m compileall -q -j 0 src tests benchmarks examples
 
 test-dask: .venv/installed-dev
 	$(BIN)/python -m tests.dask_suite

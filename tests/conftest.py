@@ -1,6 +1,8 @@
+import gc
 import itertools
 import os
 import subprocess
+import sys
 
 import hypothesis
 import pytest
@@ -8,7 +10,13 @@ import pytest
 import caravel
 from caravel.cluster import local_directory
 from caravel.serialization.context import capture
+from caravel.serialization.modules.locations import list_local_modules
+from caravel.serialization.modules.sources import get_source
+from caravel.serialization.task_state import installed_changes
 from tests.port_locks import try_lock_port
+
+pytest_plugins = ["tests.scheduling"]
+COLLECTED_MODULE_NAMES = pytest.StashKey[set[str]]()
 
 # Neither chance nor the machine's load decides a test. `--hypothesis-profile random` explores.
 hypothesis.settings.register_profile(
@@ -48,8 +56,38 @@ def mount_namespace_command():
     return command
 
 
+def collect_imported_names(root_names):
+    """Return `root_names`, and the local modules that their code imports at any depth."""
+    names, pending_names = set(), list(root_names)
+    for name in pending_names:
+        if name not in names and name in sys.modules and (source := get_source(name)):
+            names.add(name)
+            pending_names += name.rpartition(".")[0], *source.code_paths.imported_names
+    return names
+
+
 @pytest.fixture(scope="module", autouse=True)
-def forget_imports_of_other_test_modules():
-    """Otherwise every cluster would import the packages of the whole suite."""
-    capture._tracker._modules._root_names = {"__main__"}
-    capture._tracker._capture = None
+def hide_modules_of_other_tests(request):
+    """Caravel takes all imported local modules for one program.
+
+    Each task would otherwise import the packages, and repeat the patches, of the whole suite.
+    """
+    conftest_names = [__name__, f"{request.module.__package__}.conftest"]
+    own_names = collect_imported_names([request.module.__name__, *conftest_names])
+    with pytest.MonkeyPatch.context() as patches:
+        for name in request.config.stash[COLLECTED_MODULE_NAMES] - own_names:
+            patches.delitem(sys.modules, name, raising=False)
+        capture._tracker._modules._root_names = {"__main__"}
+        capture._tracker._capture = None
+        installed_changes._find_changes.cache_clear()
+        installed_changes._received_targets.clear()
+        yield
+
+
+def pytest_sessionstart():
+    gc.disable()  # The imports create millions of objects and little garbage.
+
+
+def pytest_collection_finish(session):
+    gc.enable()
+    session.config.stash[COLLECTED_MODULE_NAMES] = set(list_local_modules())

@@ -68,7 +68,6 @@ def compute(request):
     return lambda outputs: client.submit(outputs).result(timeout=60)
 
 
-@pytest.mark.timeout(900)  # 7 s alone, but 60 s in a process that has imported every test module.
 def test_output_of_a_task_is_the_result_of_its_graph(compute):
     outputs = [
         square.bind(count_down.bind(1100)),
