@@ -10,6 +10,7 @@ import pytest
 import caravel
 from caravel.cluster.provisioning import remove_cluster_directory
 from caravel.transport.addresses import bind_socket, join_address
+from tests.regressions.support._probes import MAX_ATTEMPT_COUNT, repeat_after_timeout
 from tests.support import wait_until
 
 
@@ -46,12 +47,21 @@ class Shell:
         return process
 
     def list_nodes(self):
-        return {node["name"]: node for node in self.run_json("nodes")}
+        """A node whose probe timed out has no `pid`."""
+        for _ in range(MAX_ATTEMPT_COUNT):
+            nodes = self.run_json("nodes")
+            if all(node["pid"] for node in nodes):
+                break
+        return {node["name"]: node for node in nodes}
 
     def list_replica_states(self):
-        process = self.start("shard --json", stdout=subprocess.PIPE)
-        states = [row["state"] for row in json.loads(process.communicate(timeout=200)[0])]
-        assert process.returncode == (0 if {*states} <= {"leader", "follower"} else 1)
+        def run_probe():
+            process = self.start("shard --json", stdout=subprocess.PIPE)
+            return process.communicate(timeout=200)[0], process.returncode
+
+        output, exit_code = repeat_after_timeout(run_probe)
+        states = [row["state"] for row in json.loads(output)]
+        assert exit_code == (0 if {*states} <= {"leader", "follower"} else 1)
         return states
 
     def wait_for_verified_replicas(self):

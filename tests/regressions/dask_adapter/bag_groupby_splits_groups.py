@@ -1,4 +1,4 @@
-# marks: slow intermittent
+# marks: slow
 """`Bag.groupby` returns one key several times, each with a part of its group.
 
 It affects keys whose Dask token differs between executors: a class of the script (`groupby(type)`),

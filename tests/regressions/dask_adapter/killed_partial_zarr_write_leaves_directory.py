@@ -15,7 +15,7 @@ import dask.array as da
 import psutil
 import zarr
 from _live_files import glob_paths
-from _support import IS_CONTROL, exit_with_verdict
+from _support import IS_CONTROL, exit_with_verdict, poll_until
 
 import caravel
 
@@ -54,7 +54,7 @@ with (
         kill_process_tree(worker)
         cluster.add_worker()
     run.result(timeout=120)
-    time.sleep(5)
+    poll_until(lambda: not list_staged_paths(path), 30)
     got = len(list_staged_paths(path))
     if worker.poll() is None:
         worker.terminate()

@@ -7,15 +7,16 @@
 The control returns a list.
 """
 
+import contextlib
 import sys
-import time
 
 import dask
 import numpy as np
 import pandas as pd
+import psutil
 from _support import IS_CONTROL, start_value_client
 
-MAX_DURATION_S = 8
+MAX_CPU_TIME_S = 8
 
 
 class Track:
@@ -44,11 +45,20 @@ def count_items(items, scale):
     return sum(scale for _ in items)
 
 
+def measure_cpu_time():
+    """Return the seconds of this process and its cluster. Other programs' load adds none."""
+    total_s = 0
+    for process in [psutil.Process(), *psutil.Process().children(recursive=True)]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            total_s += sum(process.cpu_times()[:4])
+    return total_s
+
+
 items = dask.delayed(read_items)(iterate_frames if "frame" in sys.argv else iterate_tracks)
 with start_value_client() as client:
     dask.delayed(len)(dask.delayed(pd.DataFrame)()).compute(scheduler=client.get)
-    start_time = time.monotonic()
+    initial_cpu_time_s = measure_cpu_time()
     dask.delayed(count_items)(items, dask.delayed(int)("1")).compute(scheduler=client.get)
-    duration_s = time.monotonic() - start_time
-print(f"expected at most {MAX_DURATION_S} s, got {duration_s:.1f} s")
-sys.exit(duration_s > MAX_DURATION_S)
+    cpu_time_s = measure_cpu_time() - initial_cpu_time_s
+print(f"expected at most {MAX_CPU_TIME_S} s of CPU time, got {cpu_time_s:.1f} s")
+sys.exit(cpu_time_s > MAX_CPU_TIME_S)

@@ -1,17 +1,25 @@
 """N450: Each of the first eight misses of each cached function pickles every global dataframe."""
 
 import functools
-import time
+from pathlib import Path
 
 import pandas as pd
-from _support import IS_CONTROL, exit_with_verdict, start_value_client
+from _support import IS_CONTROL, append_line, count_lines, exit_with_verdict, start_value_client
 
 import caravel
 
 TIMEOUT_S = 120
-TABLE = pd.DataFrame(
-    {"name": pd.Series([f"field-{index}" for index in range(300_000)], dtype=object)}
-)
+LOG_PATH = Path(__file__).with_suffix(".log")
+
+
+class LoggedName:
+    def __reduce__(self):
+        append_line(LOG_PATH, "pickled")
+        return LoggedName, ()
+
+
+NAMES = [*(f"field-{index}" for index in range(300_000)), LoggedName()]
+TABLE = pd.DataFrame({"name": pd.Series(NAMES, dtype=object)})
 
 
 class Reader:
@@ -26,14 +34,15 @@ READERS = [Reader() for _ in range(10)]
 
 
 @caravel.task
-def measure_lookups():
-    start_time = time.process_time()
+def count_pickles():
+    initial_count = count_lines(LOG_PATH)
     for reader in READERS:
         for index in range(8):
             reader.get_name(index)
-    return time.process_time() - start_time
+    return count_lines(LOG_PATH) - initial_count
 
 
 with start_value_client() as client:
-    cpu_time_s = client.submit(measure_lookups.bind()).result(timeout=TIMEOUT_S)
-exit_with_verdict("under 3 s", "under 3 s" if cpu_time_s < 3 else f"{cpu_time_s:.1f} s")
+    pickle_count = client.submit(count_pickles.bind()).result(timeout=TIMEOUT_S)
+assert LOG_PATH.exists()
+exit_with_verdict({"pickle_count": 0}, {"pickle_count": pickle_count})

@@ -1,4 +1,4 @@
-# marks: slow intermittent
+# marks: slow
 """A global lock that one task leaves held is still held in the next task, which hangs (VAL3).
 
 The docs say that each task gets a new lock. With --control every task releases it.

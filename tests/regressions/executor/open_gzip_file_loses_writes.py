@@ -10,7 +10,6 @@ With --control, the file is opened in text mode, whose wrapper is one of those t
 import functools
 import gzip
 import tempfile
-import time
 import zlib
 from pathlib import Path
 
@@ -36,9 +35,8 @@ def main():
         path = Path(directory, "rows.csv.gz")
         with start_cluster() as cluster, cluster.connect() as client:
             client.submit(append_row.bind(path)).result(timeout=60)
-            time.sleep(5)  # The executor exits with the run.
-        # A flush writes no trailer, so this accepts a stream without one.
-        text = zlib.decompressobj(wbits=31).decompress(path.read_bytes()).decode()
+            # A flush writes no trailer, so this accepts a stream without one.
+            text = zlib.decompressobj(wbits=31).decompress(path.read_bytes()).decode()
     exit_with_verdict(ROW, text)
 
 

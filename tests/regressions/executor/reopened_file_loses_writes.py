@@ -40,8 +40,7 @@ def main():
         with start_cluster(slots=2) as cluster, cluster.connect() as client:
             run = client.submit(append_row.map(paths, range(TASK_COUNT)))
             print("status:", run.wait(timeout=60).value)
-            time.sleep(5)  # The executors exit with the run.
-        rows = [row for path in set(paths) for row in Path(path).read_text().split()]
+            rows = [row for path in set(paths) for row in Path(path).read_text().split()]
     exit_with_verdict(list(range(TASK_COUNT)), sorted(map(int, rows)))
 
 

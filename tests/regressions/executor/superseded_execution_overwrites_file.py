@@ -1,6 +1,6 @@
 # case: atomic fork subprocess
 # case: direct append known-issue: K8
-# marks: slow intermittent
+# marks: slow
 """K8: an execution on a paused worker resumes after its run has completed, and changes its file.
 
 With --control, the worker is killed instead of paused.
@@ -14,6 +14,7 @@ import sys
 import time
 from pathlib import Path
 
+import psutil
 from _cases import TIMEOUT_S
 from _nodes import list_nodes
 from _support import IS_CONTROL, exit_with_verdict, poll_until, start_cluster_with_directory
@@ -58,6 +59,11 @@ def write_map(directory, mode, text):
         if mode == "direct":
             time.sleep(3)  # The encoding of a large file.
         file.write(text)
+    Path(directory, f"{os.getpid()}.done").touch()
+
+
+def has_ended(directory, pid):
+    return Path(directory, f"{pid}.done").exists() or not psutil.pid_exists(pid)
 
 
 MODES = [name for name in sys.argv[1:] if name[0] != "-"] or ["direct", "atomic", "append"]
@@ -65,8 +71,8 @@ with start_cluster_with_directory(slots=3) as (cluster, directory), cluster.conn
     run = client.submit([run_writer.bind(str(directory), mode, "monday") for mode in MODES])
     assert poll_until(lambda: len(list(directory.glob("*.pid"))) == len(MODES))
     pids = [int(path.suffixes[0][1:]) for path in directory.glob("*.pid")]
-    pids.append(list_nodes(cluster, "worker")[0].pid)
-    for pid in pids:
+    worker_pid = list_nodes(cluster, "worker")[0].pid
+    for pid in [*pids, worker_pid]:
         os.kill(pid, signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
     try:
         (directory / "gate").touch()
@@ -80,7 +86,11 @@ with start_cluster_with_directory(slots=3) as (cluster, directory), cluster.conn
     finally:
         for pid in [] if IS_CONTROL else pids:
             os.kill(pid, signal.SIGCONT)
-            time.sleep(0.3)  # The worker is last, and learns of the run's end within a second.
-    time.sleep(5)
+        if not IS_CONTROL:
+            # The worker kills the writers once it learns of the run's end. An atomic one waits for it.
+            timeout_s = 1 if {*MODES} <= {*ATOMIC_MODES} else TIMEOUT_S
+            poll_until(lambda: all(has_ended(directory, pid) for pid in pids), timeout_s)
+            os.kill(worker_pid, signal.SIGCONT)
+    poll_until(lambda: all(has_ended(directory, pid) for pid in pids), TIMEOUT_S)
     got = {mode: (directory / mode).read_text() for mode in MODES}
 exit_with_verdict(expected, got)

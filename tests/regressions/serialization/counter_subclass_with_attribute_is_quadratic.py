@@ -4,21 +4,28 @@
 """
 
 import collections
-import time
+from pathlib import Path
 
-from _support import IS_CONTROL, exit_with_verdict, start_value_cluster
+from _support import IS_CONTROL, append_line, count_lines, exit_with_verdict, start_value_cluster
 
 import caravel
 
 TIMEOUT_S = 90
-MAX_DURATION_S = 4
+MAX_PICKLE_COUNT = 50
+LOG_PATH = Path(__file__).with_suffix(".log")
+
+
+class LoggedLabel:
+    def __reduce__(self):
+        append_line(LOG_PATH, "pickled")
+        return str, ("unknown",)
 
 
 class Histogram(dict if IS_CONTROL else collections.Counter):
     legend = None
 
 
-legend = {f"class-{index}": index for index in range(100_000)}
+legend = {f"class-{index}": index for index in range(100_000)} | {"unknown": LoggedLabel()}
 histograms = [Histogram(water=index) for index in range(2000)]
 for histogram in histograms:
     histogram.legend = legend
@@ -29,8 +36,6 @@ def count_histograms(histograms):
 
 
 with start_value_cluster() as cluster, cluster.connect() as client:
-    start_time = time.process_time()
     count = client.submit(caravel.task(count_histograms).bind(histograms)).result(TIMEOUT_S)
-    duration_s = time.process_time() - start_time
-print(f"the client took {duration_s:.1f} s of CPU time")
-exit_with_verdict((2000, True), (count, duration_s < MAX_DURATION_S))
+print(f"pickle_count={count_lines(LOG_PATH)}")
+exit_with_verdict((2000, True), (count, 1 <= count_lines(LOG_PATH) <= MAX_PICKLE_COUNT))

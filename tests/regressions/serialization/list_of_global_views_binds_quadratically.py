@@ -1,11 +1,11 @@
 # known-issue: N708
-# marks: slow intermittent
+# marks: slow
 """`bind` takes quadratic time for a list of an array's rows, if a global has that array's rows too.
 
 With --control, the argument has the rows of a copy of the array.
 """
 
-import time
+import cProfile
 
 import numpy as np
 from _support import IS_CONTROL, exit_with_verdict, start_value_client
@@ -14,7 +14,7 @@ import caravel
 
 TIMEOUT_S = 120
 ROW_COUNT = 800
-MAX_CPU_TIME_RATIO = 6
+MAX_CALL_COUNT_RATIO = 6
 BASE = np.ones((ROW_COUNT, 4))
 ROWS = list(BASE)
 
@@ -24,19 +24,19 @@ def sum_rows(rows):
     return float(sum(rows).sum() + ROWS[0].sum())
 
 
-def measure_run(client, array):
-    """Return the client's CPU time in seconds."""
-    start_time = time.process_time()
-    client.submit(sum_rows.bind(list(array))).result(TIMEOUT_S)
-    return time.process_time() - start_time
+def count_calls(client, array):
+    """Return the number of function calls that this thread makes for one run."""
+    with cProfile.Profile() as profile:
+        client.submit(sum_rows.bind(list(array))).result(TIMEOUT_S)
+    return sum(entry.callcount for entry in profile.getstats())
 
 
 def main():
     with start_value_client() as client:
-        copy_time = measure_run(client, BASE.copy())
-        view_time = measure_run(client, BASE.copy() if IS_CONTROL else BASE)
-    print(f"{copy_time=:.2f} {view_time=:.2f}")
-    is_linear = view_time < MAX_CPU_TIME_RATIO * copy_time
+        copy_count = count_calls(client, BASE.copy())
+        view_count = count_calls(client, BASE.copy() if IS_CONTROL else BASE)
+    print(f"{copy_count=} {view_count=}")
+    is_linear = view_count < MAX_CALL_COUNT_RATIO * copy_count
     exit_with_verdict({"is_linear": True}, {"is_linear": is_linear})
 
 

@@ -1,5 +1,5 @@
 # known-issue: N25
-# marks: slow intermittent
+# marks: slow
 """A deleted run without a key must leave about 100 bytes per replica.
 
 4,000 one-task runs are completed and deleted. The size of the closed history file is compared with

@@ -10,7 +10,7 @@ import signal
 import sys
 import time
 
-from _support import IS_CONTROL, report_outcome, start_cluster_with_client, wait_until
+from _support import IS_CONTROL, poll_until, report_outcome, start_cluster_with_client, wait_until
 
 import caravel
 
@@ -31,15 +31,16 @@ def measure_scene(scene, marker_path):
 
 
 def main():
+    expected = "load_scene needs cpus=4"
     with start_cluster_with_client(workers=0, shards=1) as (cluster, client, directory):
         large_worker = cluster.add_worker(slots=4)
         run = client.submit(measure_scene.bind(load_scene.bind(directory / "a"), directory / "b"))
         wait_until((directory / ("a" if IS_CONTROL else "b")).exists)
         cluster.add_worker(slots=1)
         os.kill(large_worker.pid, signal.SIGKILL)
-        time.sleep(15)
+        poll_until(lambda: expected in str(run.get_info().stall_reason), 45)
+        time.sleep(5)  # The reason must last.
         reason = run.get_info().stall_reason
-    expected = "load_scene needs cpus=4"
     return report_outcome(expected, expected if expected in str(reason) else reason)
 
 

@@ -5,12 +5,11 @@ With `--control`, the first run completes.
 """
 
 import sys
-import time
 
 import numpy as np
 from _live_files import glob_paths, sum_file_sizes
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, report_outcome, start_cluster_with_client
+from _support import IS_CONTROL, MIB, poll_until, report_outcome, start_cluster_with_client
 
 import caravel
 
@@ -26,6 +25,10 @@ def sum_maxima(tiles, gate_path):
     return sum(int(tile.max()) for tile in tiles)
 
 
+def measure_stored_mib(directory):
+    return sum_file_sizes(glob_paths(directory.parent, "cluster/store-0-0/blobs/v1/??/*")) // MIB
+
+
 def main():
     with start_cluster_with_client(workers=1) as (_, client, directory):
         if IS_CONTROL:
@@ -36,9 +39,8 @@ def main():
             failed_run, run = run, run.retry()
             failed_run.delete()
         assert run.result(60) == 45
-        time.sleep(8)
-        paths = glob_paths(directory.parent, "cluster/store-0-0/blobs/v1/??/*")
-        stored_mib = sum_file_sizes(paths) // MIB
+        poll_until(lambda: not measure_stored_mib(directory), 30)
+        stored_mib = measure_stored_mib(directory)
     return report_outcome("stored_mib=0", f"{stored_mib=}")
 
 

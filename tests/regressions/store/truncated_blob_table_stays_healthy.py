@@ -9,7 +9,7 @@ import time
 
 from _live_files import glob_paths, sum_file_sizes
 from _nodes import describe_shards, get_follower
-from _support import IS_CONTROL, exit_with_verdict, start_cluster
+from _support import IS_CONTROL, exit_with_verdict, poll_until, start_cluster, wait_until
 
 import caravel
 
@@ -22,23 +22,27 @@ def generate_bytes(index):
     return os.urandom(OUTPUT_SIZE)
 
 
+def has_all_blobs(blob_directory):
+    return sum_file_sizes(glob_paths(blob_directory, "small.sqlite*")) >= OUTPUT_COUNT * OUTPUT_SIZE
+
+
 def main():
     with start_cluster() as cluster, cluster.connect() as client:
         assert client.submit(generate_bytes.map(range(OUTPUT_COUNT))).wait(60) == "completed"
-        time.sleep(5)  # The first orphan scan and all repairs end.
         blob_directory = get_follower(cluster).directory / "blobs/v1"
+        wait_until(lambda: has_all_blobs(blob_directory))
+        time.sleep(5)  # The first orphan scan, which would notice the truncation, ends.
         for path in (blob_directory / "small.sqlite", blob_directory / "small.sqlite-wal"):
             if IS_CONTROL:
                 path.write_bytes(b"")
             else:
                 os.truncate(path, 0)
-        time.sleep(10)
-        print(shard_text := describe_shards(cluster))
-        table_size = sum_file_sizes(glob_paths(blob_directory, "small.sqlite*"))
-    has_blobs = table_size >= OUTPUT_COUNT * OUTPUT_SIZE
-    print(f"{table_size=}")
+        is_noticed = poll_until(
+            lambda: "unverified" in describe_shards(cluster) or has_all_blobs(blob_directory), 30
+        )
+        print(describe_shards(cluster))
     outcome = "unverified or repaired"
-    exit_with_verdict(outcome, outcome if has_blobs or "unverified" in shard_text else "healthy")
+    exit_with_verdict(outcome, outcome if is_noticed else "healthy")
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 from _live_files import glob_paths
 from _port_locks import try_lock_port
+from _probes import repeat_after_timeout
 from _support import wait_until
 
 PORT_RANGE = range(27000, 28000)  # Above the ports of `LocalCluster`.
@@ -131,8 +132,9 @@ class Cluster:
         self.start_process(name, "worker", *options, cluster_file=cluster_file)
 
     def list_replicas(self, cluster_file=None):
-        result = self.run_command("shard", "--json", cluster_file=cluster_file, check=False)
-        return json.loads(result.stdout or "[]")
+        options = {"cluster_file": cluster_file, "check": False}
+        output = repeat_after_timeout(lambda: self.run_command("shard", "--json", **options).stdout)
+        return json.loads(output or "[]")
 
     def wait_for_leader(self, shard_index=0):
         """Return the leader's row of `list_replicas`. During an election, no row is."""

@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 from _live_files import glob_paths, sum_file_sizes
+from _probes import repeat_after_timeout
 from _support import poll_until, wait_until
 
 
@@ -48,7 +49,7 @@ def run_command(cluster, *arguments, timeout_s=90):
 
 
 def describe_shards(cluster):
-    result = run_command(cluster, "shard")
+    result = repeat_after_timeout(lambda: run_command(cluster, "shard"))
     return (result.stdout + result.stderr).strip()
 
 
@@ -125,7 +126,9 @@ def run_cli(cluster, *arguments):
 
 
 def get_replica_states(cluster):
-    reports = json.loads(run_cli(cluster, "shard", "status", "--json").stdout)
+    reports = json.loads(
+        repeat_after_timeout(lambda: run_cli(cluster, "shard", "status", "--json").stdout)
+    )
     return {report["name"]: report["state"] for report in reports}
 
 

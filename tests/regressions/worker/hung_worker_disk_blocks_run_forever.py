@@ -1,4 +1,4 @@
-# marks: slow intermittent
+# marks: slow
 """One of three workers has a disk that hangs, and a run never ends (P1, WRK3, WRK12).
 
 The worker's event loop and heartbeats continue, so it is never suspected and keeps its tasks.

@@ -1,4 +1,4 @@
-# marks: slow intermittent
+# marks: slow
 """WRK20: large literals must stay within the worker's memory limit.
 
 Four tasks take a 150 MiB array each as a literal, on a worker with memory_limit=64 MiB. The worker
