@@ -44,10 +44,12 @@ def wait_for_gate(path, *_):
     wait_until(path.exists, 300)
 
 
-def kill_worker(cluster, index=0):
-    worker = [node for node in cluster.list_nodes() if node.role == "worker"][index]
-    os.kill(worker.pid, signal.SIGKILL)
-    cluster.restart_node(worker.name)
+def kill_workers(cluster, indices=(0,)):
+    workers = [node for node in cluster.list_nodes() if node.role == "worker"]
+    for index in indices:
+        os.kill(workers[index].pid, signal.SIGKILL)
+    for index in indices:
+        cluster.restart_node(workers[index].name)
 
 
 def build_two_readers(functions, gate_path):
@@ -66,7 +68,7 @@ def check_crash(directory, recomputed_functions, stored_functions):
         run = client.submit(build_two_readers(functions, directory / "gate"))
         wait_until(lambda: (directory / "waiting").exists() or run.get_info().failure, 300)
         earlier_tasks = {task.name: task for task in run.list_tasks()}
-        kill_worker(cluster)
+        kill_workers(cluster)
         (directory / "gate").touch()
         first_reads, second_reads = run.result(300)
         tasks, report = {task.name: task for task in run.list_tasks()}, str(run.explain_time())
@@ -118,7 +120,7 @@ def test_nondeterministic_array_beside_an_unverified_object_fails_and_its_retry_
     ):
         run = client.submit(build_two_readers([draw_pixels], tmp_path / "gate"))
         wait_until((tmp_path / "waiting").exists, 300)
-        kill_worker(cluster)
+        kill_workers(cluster)
         (tmp_path / "gate").touch()
         with pytest.raises(caravel.RunFailedError, match="different bytes"):
             run.result(300)
@@ -127,7 +129,7 @@ def test_nondeterministic_array_beside_an_unverified_object_fails_and_its_retry_
 
 
 @caravel.task(retries=0)
-def add_tiles(*tiles):
+def add_tiles(*tiles, gate=None):
     time.sleep(0.02)
     pixels = sum(tile[0] for tile in tiles) if tiles else outputs.build_masked_pixels(SHAPE, "i8")
     pixels.data[pixels.mask] = outputs.build_noise(pixels.data)[pixels.mask]
@@ -139,20 +141,27 @@ def sum_tile(tile):
     return int(tile[0].sum())
 
 
-def test_stencil_of_masked_tiles_survives_repeated_crashes():
-    width, depth = 8, 20
+def test_stencil_of_masked_tiles_survives_repeated_crashes(tmp_path):
+    """A gate delays one tile of a layer, so that a crash loses outputs that have been read."""
+    width, depth, gate_paths = 8, 20, []
     layer = [add_tiles.bind() for _ in range(width)]
-    for _ in range(depth):
-        layer = [add_tiles.bind(layer[x], layer[x - 1], layer[x - 2]) for x in range(width)]
+    for step in range(depth):
+        inputs = [(layer[x], layer[x - 1], layer[x - 2]) for x in range(width)]
+        layer = [add_tiles.bind(*tiles) for tiles in inputs]
+        if step in (5, 10, 15):
+            (directory := tmp_path / str(step)).mkdir()
+            gate_paths.append(directory / "gate")
+            layer[0] = add_tiles.bind(*inputs[0], gate=wait_for_gate.bind(gate_paths[-1], layer[1]))
     expected_sum = int(outputs.build_masked_pixels(SHAPE, "i8").sum()) * 3**depth
     with (
         caravel.LocalCluster(workers=3, slots=2, replicas=1) as cluster,
         cluster.connect() as client,
     ):
         run = client.submit(sum_tile.map(layer))
-        for index in range(3):
-            wait_until(lambda count=40 * (index + 1): run.get_info().committed_count >= count, 300)
-            kill_worker(cluster, index)
+        for gate_path, worker_indices in zip(gate_paths, [[0], [1, 2], [0, 1, 2]], strict=True):
+            wait_until(gate_path.with_name("waiting").exists, 300)
+            kill_workers(cluster, worker_indices)
+            gate_path.touch()
         assert run.result(300) == [expected_sum] * width
         assert any(task.restore_count for task in run.list_tasks())
         assert set(run.get_info().stored_sizes) <= {

@@ -111,6 +111,7 @@ class FunctionCache:
         spec = EnvironmentSpec() if data is None else decode_environment(data)
         self.context = self.context or ActiveContext(spec.context)
         self.environment_spec, running_task.capture_context = spec, self.context.capture_context
+        running_task.format_version = spec.output_format_version
         running_task.read_settings = self.context.settings.read_settings
         environment = Environment(spec)
         environment.install_modules()

@@ -6,6 +6,7 @@ import sys
 from collections.abc import Iterable
 
 from caravel.protocol.errors import GraphError
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.finalizers import finalizer_policy
 from caravel.serialization.modules.locations import is_local_path, list_local_modules
 from caravel.serialization.modules.package_data import (
@@ -67,6 +68,7 @@ def build_environment(captures: Iterable[FunctionCapture]) -> EnvironmentSpec:
         unsent_module_names=sorted(unsent_names - sources.keys()),
         semantics_version=SEMANTICS_VERSION,
         refuses_finalizers=finalizer_policy.is_refusing,
+        output_format_version=running_task.format_version,
     )
 
 

@@ -7,6 +7,7 @@ from caravel.graph.nodes import Node
 from caravel.graph.task_order import MIN_DEPTH_DIFFERENCE, sort_deepest_first
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_TASK_COUNT
+from caravel.protocol.output_forms import OUTPUT_FORMAT_VERSION
 from caravel.serialization.arguments.encoder import ArgumentEncoder, InputBinder
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value
@@ -124,7 +125,9 @@ def serialize_to_segments(
 ) -> list[bytes | memoryview]:
     """Serialize `value`, or raise an error that names it as `subject`."""
     try:
-        return serialize_value(value, references, is_output)
+        return serialize_value(
+            value, references, is_output, OUTPUT_FORMAT_VERSION if is_output else 0
+        )
     except Exception as error:
         raise build_serialization_error(subject, error) from error
 

@@ -1,4 +1,4 @@
-"""The pickler of outputs: it has their format versions, and records the sources of buffers."""
+"""The pickler of outputs and arguments: it has format versions, and records buffers' sources."""
 
 import functools
 import importlib
@@ -9,6 +9,7 @@ from typing import Any
 from caravel.serialization.canonical import ValuePickler, import_arrays, wrap_buffer
 from caravel.serialization.library_objects import load_storage
 from caravel.serialization.output_stability import NULLABLE_ARRAY_NAMES, NULLABLE_DTYPE_NAMES
+from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences
 
 _ENCODED_CLASS_NAMES = frozenset({"Variable", "Dataset"})  # Of xarray.
 
@@ -17,9 +18,12 @@ class OutputPickler(ValuePickler):
     """With `format_version` 0, its bytes are those of `ValuePickler`."""
 
     has_source_path = False
+    has_dtype_cache = False
 
-    def __init__(self, format_version: int, flattens_mutable_items: bool) -> None:
-        super().__init__(None, flattens_mutable_items)
+    def __init__(
+        self, format_version: int, references: CodeReferences | None, flattens_mutable_items: bool
+    ) -> None:
+        super().__init__(references, flattens_mutable_items)
         self._format_version = format_version
         self.buffer_arrays: dict[int, Any] = {}  # By index in `buffers`.
         self.tensor_indices: list[int] = []  # Those of the storages of tensors.
@@ -59,10 +63,15 @@ class OutputPickler(ValuePickler):
         return reduction
 
     def _reduce_pandas_object(self, value: Any) -> Any:
-        if (name := type(value).__name__) in NULLABLE_ARRAY_NAMES:
+        name = type(value).__name__
+        if name in NULLABLE_ARRAY_NAMES:
             self.masked_arrays.append((value._data, value._mask))
-        elif name in NULLABLE_DTYPE_NAMES and self._format_version:
-            return type(value), ()  # Its own pickle has a cache that the whole process fills.
+        if name in NULLABLE_ARRAY_NAMES or name in NULLABLE_DTYPE_NAMES:
+            # Their pickles have caches. That of a dtype is filled by all tasks of the process.
+            if self._format_version:
+                state = {key: item for key, item in vars(value).items() if key != "_cache"}
+                return *value.__reduce_ex__(PICKLE_PROTOCOL)[:2], state or None
+            self.has_dtype_cache = True
         return super()._reduce_pandas_object(value)
 
 

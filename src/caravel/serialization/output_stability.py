@@ -51,6 +51,7 @@ _STABLE_CLASS_NAMES = {
     "rioxarray": {"RasterArray", "RasterDataset"},
     "pyproj": {"CRS", "Geod"},
     "geopandas": {"GeoDataFrame", "GeoSeries", "GeometryArray", "GeometryDtype"},
+    "jaxlib": {"ArrayImpl"},
     "PIL": {"Image"},
     "operator": {"methodcaller"},
     "scipy": {f"{name}_{kind}" for name in ("coo", "csc", "csr") for kind in ("array", "matrix")},
@@ -74,11 +75,13 @@ class OutputStability:
 
     def check_objects(self, object_types: Iterable[type], definitions: Iterable[Any]) -> None:
         """`definitions` are the classes and functions in the output."""
-        if unverified_items := [
-            *itertools.filterfalse(has_stable_instances, object_types),
-            *itertools.filterfalse(_is_stable_definition, definitions),
-        ]:
-            self.mark_unverified(min(map(_describe_definition, unverified_items)))
+        # The definitions are in the order of the pickle, so an outer object's class comes first.
+        unverified_items = itertools.chain(
+            itertools.filterfalse(_is_stable_definition, definitions),
+            itertools.filterfalse(has_stable_instances, object_types),
+        )
+        if (item := next(unverified_items, None)) is not None:
+            self.mark_unverified(f"{item.__module__}.{item.__qualname__}"[:MAX_TYPE_NAME_LENGTH])
 
     def check_source_paths(self, object_types: Iterable[type]) -> None:
         """The output has the `source` of an xarray object. A raster's is often a temporary file."""
@@ -108,10 +111,6 @@ def has_stable_instances(cls: type) -> bool:
         or cls.__name__ in _STABLE_CLASS_NAMES.get(package_name, ())
         or cls.__name__ == "cython_function_or_method"  # It pickles as its name.
     )
-
-
-def _describe_definition(definition: Any) -> str:
-    return f"{definition.__module__}.{definition.__qualname__}"[:MAX_TYPE_NAME_LENGTH]
 
 
 def _is_stable_definition(definition: Any) -> bool:

@@ -9,8 +9,9 @@ from typing import TYPE_CHECKING, Any
 
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import KIB, MIB
-from caravel.protocol.output_forms import OUTPUT_FORMAT_VERSION, CommittedForm, Remainder
+from caravel.protocol.output_forms import CommittedForm, Remainder
 from caravel.serialization import values
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE
 from caravel.serialization.output_pickler import OutputPickler
 from caravel.serialization.output_stability import output_stability
@@ -24,7 +25,7 @@ if TYPE_CHECKING:
 # Before compression, a remainder has at most an eighth of its output, within these limits.
 _MIN_CONTENT_SIZE_LIMIT = 32 * KIB
 _MAX_CONTENT_SIZE = 1 * MIB
-_MASKED_TYPE_NAME = "numpy.ma.MaskedArray"
+_MASKED_NAME = "small, shared or structured masked data"
 
 
 class SerializedOutput:
@@ -52,7 +53,7 @@ class SerializedOutput:
         if pickler is None or not (self.unverified_name or pickler.masked_arrays):
             return
         if not (max_remainder_size and (buffers := self._get_buffers())):
-            self.unverified_name = self.unverified_name or _MASKED_TYPE_NAME
+            self.unverified_name = self.unverified_name or _MASKED_NAME
             return
         indices = set(range(len(pickler.buffers)))
         if self.unverified_name:
@@ -60,7 +61,7 @@ class SerializedOutput:
             if self._is_remainder_small(indices):  # Otherwise the search is of no use.
                 indices = buffers.select_array_indices(value)
         elif buffers.exposed_size:
-            self.unverified_name = _MASKED_TYPE_NAME
+            self.unverified_name = _MASKED_NAME
         elif buffers.has_masks:
             self.value_digest = self.compute_value_digest()
         is_exposed = buffers.exposed_size >= MIN_OUT_OF_BAND_SIZE
@@ -122,7 +123,7 @@ def serialize_output(
     value: object, max_remainder_size: int = 0, remainder_base: bytes = b""
 ) -> SerializedOutput:
     """`max_remainder_size` is 0 for an output that will not be recomputed."""
-    output = SerializedOutput(value, OUTPUT_FORMAT_VERSION)
+    output = SerializedOutput(value, running_task.format_version)
     output.prepare_recovery(value, max_remainder_size, remainder_base)
     return output
 

@@ -54,16 +54,22 @@ class _CanonicalUnpickler(pickle.Unpickler):
 
 
 def serialize_value(
-    value: Any, references: CodeReferences | None = None, is_output: bool = False
+    value: Any,
+    references: CodeReferences | None = None,
+    is_output: bool = False,
+    format_version: int = 0,
 ) -> Segments:
     """Return byte segments whose concatenation is the stored form. Large buffers are not copied.
 
     A client passes `references` to collect the code that must be sent with the value. With
-    `is_output`, the value may refer to the constants of the running task.
+    `is_output`, the value may refer to the constants of the running task. The default
+    `format_version` is for bytes that are compared with those of earlier releases.
     """
     if (segments := serialize_plain_value(value, references)) is not None:
         return segments
-    create_pickler = functools.partial(ValuePickler, references)
+    create_pickler: Callable[[bool], ValuePickler] = functools.partial(ValuePickler, references)
+    if format_version:
+        create_pickler = functools.partial(OutputPickler, format_version, references)
     pickler = _pickle_object(value, create_pickler, _create_linker() if is_output else None)
     return build_segments(pickler.chunks, pickler.buffers)
 
@@ -87,8 +93,10 @@ def serialize_plain_value(value: Any, references: CodeReferences | None) -> Segm
 
 def pickle_output(value: Any, format_version: int) -> OutputPickler:
     pickler = _pickle_object(
-        value, functools.partial(OutputPickler, format_version), _create_linker()
+        value, functools.partial(OutputPickler, format_version, None), _create_linker()
     )
+    if pickler.has_dtype_cache:
+        output_stability.mark_unverified("a nullable pandas dtype")
     if pickler.has_source_path:
         output_stability.check_source_paths(pickler.object_types)
     return pickler

@@ -73,11 +73,14 @@ def create_date_subclass(): return set_attribute(Day(2020, 1, 1))
 def create_decimal_subclass(): return set_attribute(Amount(1))
 def create_copied_state(): return (items := [1]), Catalog(items)
 def create_number_sets(): return {64, 8, 0, 128, 1024}, frozenset({0.5, 2, 16}), set(range(0, 999, 17))
+def create_rolling_window(): return np.lib.stride_tricks.sliding_window_view(np.arange(9000), 9)
 def create_finalizer(): return Handle()
 
 def add_padding(create_value): return create_value(), list(range(1000))  # So that it is not inline.
 def copy_input(value): return list(value)
 def count_items(value, *_): return len(value)
+def broadcast_zeros(_): return np.broadcast_to(0.0, 10**5)
+def fill_zeros(zeros): zeros.fill(1); return zeros.sum()
 def wait_for_gate():
     while not os.path.exists(get_path("gate")): time.sleep(0.1)
 
@@ -91,13 +94,14 @@ def build_graph():
         if name.startswith("create_"):
             node = copy.options(name=f"copy_{name}").bind(pad.options(name=name).bind(function))
             nodes.append([count.bind(node), count.bind(node, gate)])
-    return nodes
+    # The earlier release sent a writable copy, as this run's later tasks must.
+    return nodes, caravel.task(fill_zeros).bind(caravel.task(broadcast_zeros).bind(gate))
 
 client, graph = caravel.connect(), build_graph()
 if sys.argv[1] == "before":
     xr.Dataset({"red": ("x", np.arange(4))}).to_zarr(get_path("tiles.zarr"))
     run = client.submit(graph)
-    while (info := run.get_info()).committed_count < 3 * len(graph):
+    while (info := run.get_info()).committed_count < 3 * len(graph[0]):
         assert not info.status.is_final, info.failure
         time.sleep(0.1)
     pathlib.Path("run_id").write_text(run.id)
@@ -105,7 +109,7 @@ else:
     pathlib.Path("gate").touch()
     run = client.get_run(pathlib.Path("run_id").read_text())
     try:
-        assert run.result(100) == [[2, 2]] * len(graph)
+        assert run.result(100) == ([[2, 2]] * len(graph[0]), 10**5)
         tasks = [task for task in run.list_tasks() if "create_" in task.name]
         print("not restored:", [task.name for task in tasks if not task.restore_count])
     except caravel.RunFailedError as error:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from caravel.protocol.identifiers import RunId
+from caravel.protocol.output_forms import OUTPUT_FORMAT_VERSION
 from caravel.serialization.context.record import ClientContext
 
 
@@ -14,6 +15,7 @@ class RunningTask:
         self.run_id: RunId | None = None
         self.capture_context: Callable[[], ClientContext] | None = None
         self.read_settings: Callable[[], dict[Any, Any]] = dict  # See `TaskSettings`.
+        self.format_version = OUTPUT_FORMAT_VERSION  # Of its outputs, and of what it binds.
         self.inputs: Sequence[object] = ()
         self.input_digests: Sequence[bytes] = ()  # Empty for an inline input.
         self.input_positions: dict[int, int] | None = None  # By `id`. Built on first use.

@@ -27,7 +27,7 @@ from caravel.serialization.task_state.global_paths import ObjectPath
 from caravel.serialization.task_state.other_threads import has_other_threads
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot
-from caravel.serialization.values import compute_segments_digest, serialize_value
+from caravel.serialization.values import Segments, compute_segments_digest, serialize_value
 
 # These are immutable, so they are serialized at submission.
 DEFERRED_TYPES = SCALAR_TYPES | {range}
@@ -92,7 +92,7 @@ class ArgumentSnapshot:
     def get_data(self) -> bytes:
         if not self.is_unchanged_input:
             return self.data
-        if compute_digest(data := b"".join(serialize_value(self.value))) != self.data:
+        if compute_digest(data := b"".join(_serialize_as_output(self.value, None))) != self.data:
             raise GraphError(
                 "the task changed its input between bind and submit; bind a copy of it"
             )
@@ -229,8 +229,12 @@ def _describe_part(part: object) -> object:
     return part.data if type(part) is ArgumentSnapshot else part
 
 
+def _serialize_as_output(value: object, references: ReferenceCollector | None) -> Segments:
+    return serialize_value(value, references, format_version=running_task.format_version)
+
+
 def _serialize_whole_value(value: object, references: ReferenceCollector) -> ArgumentSnapshot:
-    segments = serialize_value(value, references)
+    segments = _serialize_as_output(value, references)
     position = running_task.find_input_position(value)
     if (
         position is None

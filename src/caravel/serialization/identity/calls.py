@@ -178,6 +178,7 @@ class CallHasher:
             search_paths=[],
             computes_call_keys=False,
             refuses_finalizers=False,
+            output_format_version=0,
         )
 
     def _normalize_setup(self, setup: StoredSetup) -> StoredSetup:

@@ -89,6 +89,7 @@ class EnvironmentSpec(Record):
     version: int = ENVIRONMENT_VERSION  # `decode_environment` takes it from the header.
     semantics_version: int = 0  # See `SEMANTICS_VERSION`.
     refuses_finalizers: bool = False  # See `serialization.finalizers`. False up to 0.5.0.
+    output_format_version: int = 0  # A run keeps that of its client's release.
 
 
 initializing_module_names: set[str] = set()
