@@ -27,13 +27,15 @@ def measure_link_mb_per_s(
 
     def send_blocks(peer: str) -> None:
         block, peer_address = bytes(BLOCK_SIZE), (peer, address[1])
-        with contextlib.suppress(OSError), socket.create_connection(peer_address) as connection:
-            while time.time() < end_time:
-                connection.sendall(block)
+        while time.time() < end_time:  # The peer may not listen yet.
+            with contextlib.suppress(OSError), socket.create_connection(peer_address) as connection:
+                time.sleep(max(start_time - time.time(), 0))
+                while time.time() < end_time:
+                    connection.sendall(block)
+            time.sleep(0.1)
 
     with socket.create_server(address) as server:
-        server.settimeout(duration_s)
-        time.sleep(max(start_time - time.time(), 0))
+        server.settimeout(max(end_time - time.time(), 0))
         for peer in peers:
             threading.Thread(target=receive_blocks, daemon=True).start()
             threading.Thread(target=send_blocks, args=[peer], daemon=True).start()

@@ -39,6 +39,7 @@ def parse_options() -> argparse.Namespace:
         action="store_true",
         help="to the coordinator's, as root; without NTP, the parts of a path are otherwise skewed",
     )
+    parser.add_argument("--link-mb-per-s", type=float, help="default: measure every link, for 2 s")
     parser.add_argument("--workers-per-machine", type=int, default=1)
     parser.add_argument("--slots", type=int, default=8, help="per worker")
     parser.add_argument("--memory-limit", help="per worker, as for `caravel worker`")

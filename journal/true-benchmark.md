@@ -65,7 +65,7 @@ and how much does the CPU probe vary? Ten VMs of 4 cores answer that: six worker
 - With all replicas stopped in the middle of a measurement, every process ended by itself, and the record had 9 of 11 runs as unfinished.
 - **Touching memory before the set-up was useless.** 10 GiB took 6 to 8 s, then 0.3 s at once afterwards, and 7 s again at the next measurement's start: the
   host reclaims free pages. The memory is now held until the start time is known.
-- Today's mix needs about 260 CPU seconds to compute its expected results at full size, by its hash rate. The client machines do that during the arrivals, at the lowest priority.
+- Today's mix needs about 150 CPU seconds to compute its expected results at full size, and `rasters` 18. The client machines do that during the arrivals, at the lowest priority.
 
 `--rate 85 --scale 1 --max-run-size 100 --duration 25 --seed 812`, with kills, one measurement each, and the median as the reference. `main` is an early state of the
 next release, which already keeps these types' pixels in memory. With 38 runs, p99 is the slowest.

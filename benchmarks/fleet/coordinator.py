@@ -40,6 +40,7 @@ ROLES = "store", "worker", "client"
 SHARED_FILE_NAMES = [CLUSTER_FILE_NAME, "node.pem"]
 LINK_PEER_COUNT = 4
 BROADCAST_DELAY_S = 0.5  # Every machine has a broadcast time before it passes.
+CONNECTION_DELAY_S = 1.0  # For the link test to open its connections.
 REPLY_TIMEOUT_S = 15
 # Tasks take their nominal durations on this share of the workers. A VM's speed alternates between
 # two levels a factor of 2 apart, so the median is unstable. See journal/true-benchmark.md.
@@ -89,9 +90,9 @@ class Coordinator:
     def _log_step(self, text: str) -> None:
         print(f"{time.monotonic() - self._created_at:.1f} s: {text}", file=sys.stderr, flush=True)
 
-    def _run_caravel(self, *arguments: str) -> None:
+    def _run_caravel(self, *arguments: str, check: bool = True) -> None:
         command = [sys.executable, "-m", "caravel", *arguments]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(command, check=check, stdout=subprocess.DEVNULL)
 
     def _create_cluster(
         self,
@@ -126,7 +127,7 @@ class Coordinator:
         victims = {offset_s: generator.choice(self._select("worker")) for offset_s in offsets_s}
         hosts = [machine.host for machine in self._machines.values()]
         generator.shuffle(hosts)
-        link_test_time = time.time() + 2 * BROADCAST_DELAY_S
+        link_test_time = time.time() + BROADCAST_DELAY_S + CONNECTION_DELAY_S
         for role in ROLES:
             connections = self._select(role)
             for role_index, connection in enumerate(connections):
@@ -153,11 +154,11 @@ class Coordinator:
                 return min(counts) >= options.workers
 
         self._log_step("measured the links and started the nodes")
-        with limit_time("start the cluster", 2 * SETUP_TIMEOUT_S):
+        with limit_time("start the cluster", SETUP_TIMEOUT_S):
             if not poll_until(has_all_workers, SETUP_TIMEOUT_S / 2, 0.2):
                 self._log_step(f"continuing with fewer than worker_count={options.workers}")
             # The leaders would otherwise be balanced after 30 s, during the measurement.
-            self._run_caravel("shard", "balance", f"--cluster={self._cluster.address}")
+            self._run_caravel("shard", "balance", f"--cluster={self._cluster.address}", check=False)
             self._log_step("the workers have registered")
             if MIXES[options.mix].needs_warm_up:
                 warm_up_cluster(options, self._cluster.address, arrival)

@@ -58,7 +58,8 @@ def run_machine(options: argparse.Namespace, directory: Path) -> None:
     timeout_s = 4 * SETUP_TIMEOUT_S + options.duration + 2 * options.timeout
     with connection, limit_time("measure", timeout_s):
         extract_archive(assignment.archive, directory)
-        if assignment.link_peers:
+        machine.link_mb_per_s = options.link_mb_per_s
+        if not options.link_mb_per_s:
             machine.link_mb_per_s = measure_link_mb_per_s(
                 (options.host, options.port - 1),
                 assignment.link_peers,
