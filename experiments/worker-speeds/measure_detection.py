@@ -103,7 +103,7 @@ def run_programs(*commands):
 
 @contextlib.contextmanager
 def add_neighbor(process, workers):
-    """The worker and the neighbor share one core, and the other workers have another."""
+    """The worker shares one core with the neighbor, and the other workers have another."""
     cores = sorted(os.sched_getaffinity(0))
     for item in workers:
         item.cpu_affinity([cores[item is process]])

@@ -1,11 +1,15 @@
-"""A real worker that is stopped for most of the time is named and avoided, until it recovers."""
+"""Tasks avoid a real worker that is stopped for most of the time, or whose imports hang."""
 
 import contextlib
 import json
 import os
 import signal
+import subprocess
+import sys
 import threading
 import time
+
+import iniconfig
 
 import caravel
 from caravel.cluster.inspection import probe_metrics
@@ -18,6 +22,14 @@ WORKER_COUNT, SLOT_COUNT = 4, 2
 @caravel.task
 def wait_briefly(index):
     time.sleep(0.05)
+
+
+@caravel.task(retries=0)
+def record_execution(path, index):
+    with open(path, "a") as file:
+        print(index, file=file)
+    time.sleep(0.2)
+    return iniconfig.__name__
 
 
 @contextlib.contextmanager
@@ -67,3 +79,23 @@ def test_stopped_worker_is_named_and_avoided_until_it_recovers():
             assert count_executions() == 0
         wait_until(lambda: not read_metric("worker_slow"))
         wait_until(count_executions)
+
+
+def test_tasks_leave_a_worker_whose_import_hangs_and_execute_once(tmp_path):
+    marker_path, log_path = tmp_path / "importing", tmp_path / "executions"
+    source = f"import time\nopen({str(marker_path)!r}, 'w').close()\ntime.sleep(3600)"
+    (tmp_path / "iniconfig.py").write_text(source)
+    environment = os.environ | {"PYTHONPATH": str(tmp_path)}
+    with caravel.LocalCluster(workers=1, slots=2, replicas=1) as cluster:
+        command = [sys.executable, "-m", "caravel", "worker", "--name=hung", "--slots=2"]
+        command += ["--memory-limit=256MiB", f"--cluster={cluster.cluster_file}"]
+        with subprocess.Popen(command, env=environment) as worker, cluster.connect() as client:
+            try:
+                arguments = "nodes", "--cluster", cluster.cluster_file
+                wait_until(lambda: "hung" in run_caravel(*arguments).stdout)
+                nodes = [record_execution.bind(str(log_path), index) for index in range(8)]
+                assert client.submit(nodes).result(timeout=60) == ["iniconfig"] * 8
+            finally:
+                worker.kill()
+    assert marker_path.exists()
+    assert sorted(map(int, log_path.read_text().split())) == list(range(8))

@@ -61,6 +61,9 @@ class SimulatedRunner:
         self._system.counters["released inputs"] += 1
         self._fetcher.release_inputs(spec.run_id, spec.inputs, spec.task_index)
 
+    def is_awaiting_executor(self, spec):
+        return False
+
     def execute_task(self, spec):
         if not all(self._is_local(spec.run_id, output) for output in spec.inputs):
             self._worker.process.call_later(0, self.events.handle_task_interrupted, spec)

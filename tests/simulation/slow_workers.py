@@ -8,6 +8,7 @@ from caravel.transport.flow_control.link_meter import PeakRate
 from caravel.worker.speeds.reporter import SpeedReporter
 from tests.simulation import system_scenario
 from tests.simulation.data_plane import LINK_RATE
+from tests.simulation.system_scenario import FAULT_DURATION_S
 from tests.simulation.worker import Worker
 
 PROBE_DURATION_S = 0.2
@@ -22,9 +23,26 @@ class MeasuredWorker(Worker):
         self.link_rates = dict.fromkeys(LINK_DIRECTIONS, int(LINK_RATE))
         self.peak_rates = {direction: PeakRate() for direction in LINK_DIRECTIONS}
         self.speeds = SpeedReporter(self.scheduler, self, self, self, self.peak_rates)
-        self._execute_task, self.runner.execute_task = self.runner.execute_task, self._run_slowly
+        self._execute_task, self.runner.execute_task = self.runner.execute_task, self._start_task
+        self.start_delay_s, self._start_timers = 0.0, {}  # By the ID of a spec.
+        self.runner.is_awaiting_executor = lambda spec: id(spec) in self._start_timers
+        self.runner.cancel_start = self._cancel_start
+
+    def _start_task(self, spec):
+        if self.start_delay_s:
+            timer = self.process.start_timer(self.start_delay_s, lambda: self._run_slowly(spec))
+            self._start_timers[id(spec)] = timer
+        else:
+            self._run_slowly(spec)
+
+    def _cancel_start(self, spec):
+        self._system.counters["moved late starts"] += 1
+        self._start_timers.pop(id(spec)).cancel()
 
     def _run_slowly(self, spec):
+        if self._start_timers.pop(id(spec), None) and spec.run_id not in self.scheduler.state.runs:
+            return
+
         def call_later(delay_s, *arguments):
             type(self.process).call_later(self.process, delay_s / self.cpu_speed, *arguments)
 
@@ -54,12 +72,13 @@ class MeasuredWorker(Worker):
 
 
 class ErraticWorker(MeasuredWorker):
-    """Its measurements change at random, also after the faults, and do not affect its tasks."""
+    """Its measurements change at random, also after the faults, and some of its starts are late."""
 
     def measure_speed(self, is_slow):
         random = self._clock.random
         if self._clock.draw_boolean(0.3):
             self.reported_speed = random.choice([0.0, 0.4, 1.0, 1.0, 1.0])
+            self.start_delay_s = random.choice([0, 0, 4]) * (self._clock.now < FAULT_DURATION_S)
             direction = random.choice(LINK_DIRECTIONS)
             self.link_rates[direction] = random.choice([1, 10**7, 10**9, 10**9])
             self.peak_rates[direction].reset_rate(random.choice([10**7, 10**9]))

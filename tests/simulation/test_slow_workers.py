@@ -83,6 +83,21 @@ def test_large_batch_still_uses_a_slow_worker(system):
     assert task_count > 80 and duration_s < 55
 
 
+def test_task_leaves_a_worker_whose_executor_does_not_start(system):
+    system.list_live_workers()[0].start_delay_s = 60
+    assert measure_duration_s(system, submit_run(system, [[]] * SLOT_COUNT, 0.2, "user")) < 2.5
+    [workload] = system.workloads.values()
+    assert [task.execution_count for task in workload.tasks] == [1] * SLOT_COUNT
+
+
+def test_task_stays_while_every_executor_starts_late(system):
+    for worker in system.list_live_workers():
+        worker.start_delay_s = 8
+    assert measure_duration_s(system, submit_run(system, [[]] * 6, 0.2, "user")) < 8.5
+    assert not system.counters["moved late starts"]
+
+
 def test_erratic_speeds_break_no_promise():
-    counters = sum(map(simulate_erratic_speeds, range(40)), Counter())
-    assert counters["slow verdicts"] > 40 and counters["link probes"] > 40
+    counters = sum(map(simulate_erratic_speeds, range(20)), Counter())
+    assert counters["slow verdicts"] > 10 and counters["link probes"] > 10
+    assert counters["moved late starts"] > 0

@@ -125,6 +125,13 @@ class RequestOffer(Message):
     tasks: list[tuple[int, int]]  # (task_index, epoch)
 
 
+class LateStart(Message):
+    """Tasks of this template have waited long for an executor. `PreparedPeers` may follow."""
+
+    run_id: RunId
+    template_index: int
+
+
 class CollectInputs(Message):
     """The answer to `JoinOpened`: `collector` is the join's home, and will fetch `size` bytes."""
 
@@ -174,6 +181,7 @@ UnloggedMessage = (
     | Delegate
     | SpeedReport
     | RequestOffer
+    | LateStart
     | CollectInputs
     | HandOver
     | RequestPin
@@ -205,6 +213,14 @@ class PinResult(Message):
 class PeerLoads(Message):
     """Workers that would start a waiting task of the recipient with their next free slot."""
 
+    loads: list[Load]
+
+
+class PreparedPeers(Message):
+    """Workers that have had tasks with the function of a `LateStart`, and so can load it soon."""
+
+    run_id: RunId
+    template_index: int
     loads: list[Load]
 
 
@@ -328,6 +344,7 @@ StoreToWorker = (
     | InputCopies
     | PinResult
     | PeerLoads
+    | PreparedPeers
     | OutputsMoved
     | OutputsConsumed
     | JoinInputsCommitted

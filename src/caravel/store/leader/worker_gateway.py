@@ -22,6 +22,7 @@ from caravel.protocol.worker_messages import (
     FailAttempt,
     HandOver,
     Heartbeat,
+    LateStart,
     Membership,
     Register,
     RequestOffer,
@@ -350,6 +351,8 @@ class WorkerGateway:
                 self._relay.relay_delegations(session, message)
             case RequestOffer():
                 self._return_tasks(session, message)
+            case LateStart():
+                self.hints.send_prepared_peers(session, message)
             case HandOver():
                 self.send_messages([(message.recipient, message)])
             case CollectInputs():

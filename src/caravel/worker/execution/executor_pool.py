@@ -144,6 +144,16 @@ class ExecutorPool(Generic[ExecutionT]):
         if len(self._list_waiting_executions(key)) > self._starting_keys.count(key):
             self._order_executor(execution)
 
+    def is_awaiting_executor(self, spec: TaskSpec) -> bool:
+        return any(item.spec is spec for item in self._waiting_executions)
+
+    def cancel_start(self, spec: TaskSpec) -> None:
+        """The executor that was ordered for `spec` still starts."""
+        [execution] = [item for item in self._waiting_executions if item.spec is spec]
+        self._waiting_executions.remove(execution)
+        failure = TaskFailure("cancelled", "CancelledError", "the task has moved")
+        self._listener.handle_execution_failure(execution, failure)
+
     def submit_batch(self, executions: Iterator[ExecutionT]) -> int:
         """Give a prefix of `executions` to one idle executor, and return its length."""
         if (first_execution := next(executions, None)) is None:

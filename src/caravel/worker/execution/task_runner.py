@@ -84,6 +84,8 @@ class TaskRunner:
         self.mark_lineage_copies = self._store.mark_lineage_copies
         self.list_fingerprints = self._store.list_fingerprints
         self.export_outputs = self._store.export_outputs
+        self.is_awaiting_executor = self._pool.is_awaiting_executor
+        self.cancel_start = self._pool.cancel_start
         self.list_running_logs = self._pool.list_running_logs
         self._packages = InstalledPackages()
         self._secret_links = SecretLinks()

@@ -47,6 +47,7 @@ from caravel.worker.scheduling.tasks import (
     ABSENT,
     FETCHING,
     RUNNABLE,
+    RUNNING,
     STALLED,
     WAITING_STATES,
     LocalRun,
@@ -204,10 +205,21 @@ class Placer:
         for run in list(itertools.islice(self._state.deferred_tasks, MAX_SCANNED_RUN_COUNT)):
             self._move_deferred_tasks(run, loads)
 
+    def move_unstarted_tasks(
+        self, tasks: list[LocalTask], loads: list[Load], wait_s: float
+    ) -> None:
+        """Place tasks of one run that hold slots here, and would wait `wait_s` for executors."""
+        run, load = tasks[0].run, measure_load(self._state, self._host.get_time())
+        load.slot_times_s, load.backlogs = [wait_s] * load.slot_count, []
+        owner = Candidate(load, run.urgency_key, run.fetched_indices, is_owner=True)
+        self._move_tasks(run, tasks, self._list_candidates(run, loads, run.urgency_key), owner)
+
     def remove_task(self, task: LocalTask) -> None:
         """Forget a waiting task that another worker owns, or is about to own."""
         if task.state in (FETCHING, STALLED, RUNNABLE):
             self._runner.release_inputs(task.spec)
+        elif task.state is RUNNING:
+            self._runner.cancel_start(task.spec)
         self._state.set_task_state(task, ABSENT)
 
     def _add_tasks(self, run: LocalRun, specs: list[TaskSpec], is_pinned: bool) -> None:

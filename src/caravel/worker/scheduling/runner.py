@@ -73,6 +73,12 @@ class Runner(Protocol):
     def execute_task(self, spec: TaskSpec) -> None:
         """Run `spec` in a free slot. Success, failure or interruption follows."""
 
+    def is_awaiting_executor(self, spec: TaskSpec) -> bool:
+        """Return whether no executor has received `spec` since `execute_task`."""
+
+    def cancel_start(self, spec: TaskSpec) -> None:
+        """Undo `execute_task` for a task that awaits an executor, with no event."""
+
     def execute_batch(self, specs: Iterator[TaskSpec]) -> int:
         """Run a prefix of `specs` in one free slot, in order, and return its length.
 

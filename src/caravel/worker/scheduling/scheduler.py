@@ -16,6 +16,7 @@ from caravel.protocol.worker_messages import (
     OutputsMoved,
     Ownership,
     PeerLoads,
+    PreparedPeers,
     RequestHeartbeat,
     StoreToWorker,
 )
@@ -23,6 +24,7 @@ from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S, HeartbeatExchange
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.late_starts import LateStarts
 from caravel.worker.scheduling.loads import LoadReporter
 from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.runner import Runner
@@ -52,6 +54,7 @@ class Scheduler:
         self.send_load = self._loads.send_load
         commands = self._commands = CommandSender(host, self._loads)
         self.dispatcher = Dispatcher(state, host, runner, commands, self.placer, self._advance)
+        self._late_starts = LateStarts(state, host, runner, self.placer)
         self._host = host
         self._runner = runner
         self._heartbeats = HeartbeatExchange(
@@ -98,6 +101,8 @@ class Scheduler:
         elif type(message) is PeerLoads:
             if self.placer.move_waiting_tasks(shard_index, message.loads):
                 self._loads.send_load(shard_index)
+        elif type(message) is PreparedPeers:
+            self._late_starts.handle_peers(message)
         elif type(message) is Offer:
             self.placer.place_offer(message)
         elif type(message) is HoldersSuspected:
@@ -120,6 +125,7 @@ class Scheduler:
         self.dispatcher.expire_states()
         self.dispatcher.restores.probe_holders()
         self._heartbeats.send_due_heartbeats()
+        self._late_starts.request_peers()
         self._advance()
 
     def adopt_outputs(self, run_id: RunId, outputs: list[OutputReference]) -> None:

@@ -24,7 +24,9 @@ from caravel.protocol.worker_messages import (
     Delegate,
     JoinInputsCommitted,
     JoinOpened,
+    LateStart,
     Offer,
+    PreparedPeers,
     StoreToWorker,
 )
 from caravel.store.leader.hints.run_hints import RunHints
@@ -240,6 +242,17 @@ class ShardHints:
             user = run.record.header.user
             peers.sort(key=lambda peer: xxh3_64_intdigest((user + peer.load.worker_id).encode()))
         return Offer(hints.get_summary(), handles, profiles, _list_loads(session, peers, template))
+
+    def send_prepared_peers(self, session: WorkerSession, request: LateStart) -> None:
+        """Until the function has run somewhere, its imports may take that long everywhere."""
+        if (hints := self.get_run_hints(request.run_id)) is None:
+            return
+        function_id = hints.run.templates[request.template_index].function_blob_id
+        if function_id not in self._priors:
+            return
+        peers = self._sample_peers(session, limits.LOAD_SAMPLE_SIZE, [], [])
+        if loads := session.list_peer_loads([x for x in peers if function_id in x.known_blob_ids]):
+            session.connection.send(PreparedPeers(request.run_id, request.template_index, loads))
 
     def _sample_peers(
         self,
