@@ -40,7 +40,8 @@ def create_pixels(word: int, size: int, is_masked: bool) -> np.ndarray:
         return pixels
     mask = np.empty(pixels.shape, bool)
     mask[:] = select_cloud_rows(row_factors)[:, None]
-    return np.ma.masked_array(pixels, mask)
+    # Dask cannot deserialize the default fill value, which exceeds the pixel type.
+    return np.ma.masked_array(pixels, mask, fill_value=0)
 
 
 def compute_origin(word: int) -> float:
