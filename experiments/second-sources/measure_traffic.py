@@ -42,6 +42,10 @@ VARIANTS = {
     "one_source": [(sender, "MIN_SPLIT_OBJECT_SIZE", 2**62)],
     "wide_windows": [(link_budget, "_WINDOW_MARGIN_S", 0.025)],
     "probing": [(link_budget, "_MIN_UTILIZATION", 1.0)],
+    "wide_probing": [
+        (link_budget, "_WINDOW_MARGIN_S", 0.025),
+        (link_budget, "_MIN_UTILIZATION", 1.0),
+    ],
     "no_windows": [(link_budget, "_MIN_UTILIZATION", 100), (link_budget, "_WINDOW_MARGIN_S", 0.1)],
 }
 
@@ -81,6 +85,8 @@ async def run_event(options, plane, objects, run_id, start_time, event, duration
         )
         is_complete = await result == ([], None)
         duration_s = time.perf_counter() - start if is_complete else 99
+        if kind == "single" and urgency_key < 1.5:
+            kind = "urgent single"
         durations.append((kind, run_id, sum(item.size for item in references), duration_s))
     await asyncio.sleep(start_time + event_time + options.retention - time.time())
     plane.release_run(run_id)
@@ -110,7 +116,7 @@ async def run_host(options):
                 setattr(*setting)
             start_time = options.start_time + number * (options.duration + options.retention)
             durations, start_size = [], plane.counters.received_bytes
-            events = generate_events(options, options.variants[:number].count(variant))
+            events = generate_events(options, options.variants[1:number].count(variant))
             await asyncio.gather(
                 *(
                     run_event(
@@ -130,8 +136,9 @@ async def run_host(options):
 def print_summary(lines):
     rounds = collections.defaultdict(list)
     for number, variant, *results in map(json.loads, lines):
-        rounds[number, variant].append(results)
-    for (_, variant), hosts in sorted(rounds.items()):
+        if number:  # The first round opens the connections and touches the memory.
+            rounds[variant].append(results)
+    for variant, hosts in rounds.items():
         samples, ends = collections.defaultdict(list), collections.defaultdict(float)
         rows = [row for _, _, durations in hosts for row in durations]
         for kind, run_id, _, duration_s in rows:
