@@ -114,7 +114,11 @@ next release, which already keeps these types' pixels in memory. With 38 runs, p
 
 The new mix shows what the old one hid: 0.5.0 fills the store's links with intermediates, and 16 s of its mean critical path are those uploads.
 
+On ten other VMs, with the 90th percentile as the reference and 8% steal time on the workers, functions took 1.055 times their durations. A measurement took
+15 s before its arrivals, or 19 s with `rasters`, and 1.5 s after its last run.
+
 ## Not built
 
-- Dask and Ray do not save their results, so a comparison with them still favors them. `rasters` and the slow workers have not been run on them.
+- Dask and Ray do not save their results, so a comparison with them still favors them. `rasters` and a slow CPU have run on Dask, in a functional
+  check only, and not on Ray. That check found that Dask cannot transfer a masked array of `uint16` with the default fill value, so the tiles set one.
 - The limit is an estimate. It ignores broadcasts and reduction trees, so it is loose for those.
