@@ -6,7 +6,9 @@ from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).parent
 SUPPORT_DIRECTORY = SCRIPT_DIRECTORY / "support"
-_HEADER_PATTERN = re.compile(r"^# (known-issue|case|requires|marks): ?(.*)$", re.MULTILINE)
+_HEADER_PATTERN = re.compile(
+    r"^# (known-issue|case|requires|marks|shared-cluster): ?(.*)$", re.MULTILINE
+)
 
 
 @dataclass(frozen=True)
@@ -16,6 +18,7 @@ class Script:
     issue_ids: list[str]
     requirements: list[str]
     marks: list[str]
+    shared_slot_counts: list[int]
 
     @property
     def name(self):
@@ -37,6 +40,7 @@ def parse_script(path):
             list_words("known-issue") + issue_ids.split(),
             list_words("requires"),
             list_words("marks"),
+            list(map(int, list_words("shared-cluster"))),
         )
         for arguments, _, issue_ids in cases or [("", "", "")]
     ]

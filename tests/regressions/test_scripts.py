@@ -1,6 +1,7 @@
 """Runs each regression script as a user's program, in a process of its own."""
 
 import contextlib
+import functools
 import os
 import shutil
 import subprocess
@@ -10,10 +11,12 @@ import tempfile
 import psutil
 import pytest
 
+import caravel
 from caravel.birth_times import read_birth_time
 from tests.regressions.scripts import SUPPORT_DIRECTORY, list_scripts
 
 SCRIPT_TIMEOUT_S = 900
+SCRIPT_VARIABLES = {"PYTHONUNBUFFERED": "1", "AWS_EC2_METADATA_DISABLED": "true"}
 # The scripts of an operator choose ports that they bind only later.
 NETWORK_NAMESPACE_COMMAND = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
 
@@ -41,13 +44,13 @@ def build_parameter(script):
     return pytest.param(script, id=script.name, marks=marks)
 
 
-def run_program(command, working_directory, output_path):
+def run_program(command, working_directory, output_path, variables):
     """Return the exit code. Both streams go to `output_path`, in the order of their writes."""
     with output_path.open("w") as output_file:
         process = psutil.Popen(
             command,
             cwd=working_directory,
-            env=os.environ | {"PYTHONUNBUFFERED": "1", "AWS_EC2_METADATA_DISABLED": "true"},
+            env=os.environ | SCRIPT_VARIABLES | variables,
             stdin=subprocess.DEVNULL,
             stdout=output_file,
             stderr=subprocess.STDOUT,
@@ -61,16 +64,31 @@ def run_program(command, working_directory, output_path):
         return process.wait()
 
 
+@pytest.fixture(scope="module")
+def get_shared_cluster():
+    """A function that returns this process's cluster of one worker with `slot_count` slots."""
+    with contextlib.ExitStack() as clusters:
+        yield functools.cache(
+            lambda slot_count: clusters.enter_context(
+                caravel.LocalCluster(1, slot_count, shards=1, memory_limit=1 << 30)
+            )
+        )
+
+
 @pytest.mark.timeout(SCRIPT_TIMEOUT_S + 60)
 @pytest.mark.parametrize("script", [build_parameter(script) for script in list_scripts()])
-def test_script(script, tmp_path):
+def test_script(script, tmp_path, get_shared_cluster):
     (working_directory := tmp_path / "program").mkdir()
     for path in [script.path, *SUPPORT_DIRECTORY.glob("_*.py")]:
         shutil.copy(path, working_directory)
     command = [sys.executable, working_directory / script.path.name, *script.arguments]
-    if is_requirement_met("root") and is_requirement_met("ip"):
+    variables = {
+        f"SHARED_CLUSTER_1_{count}": str(get_shared_cluster(count).cluster_file)
+        for count in script.shared_slot_counts
+    }
+    if not variables and is_requirement_met("root") and is_requirement_met("ip"):
         command = [*NETWORK_NAMESPACE_COMMAND, *command]
-    exit_code = run_program(command, working_directory, tmp_path / "output.txt")
+    exit_code = run_program(command, working_directory, tmp_path / "output.txt", variables)
     output = (tmp_path / "output.txt").read_text(errors="replace")
     # An uncaught exception also exits with 1, but its traceback follows any verdict.
     last_part = output.rpartition("Traceback (most recent call last):")[2]

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A global that changes while another thread binds keeps its old value in all later binds (VAL2).
 
 Each checked `bind` starts after the assignment, and after the other thread has ended.

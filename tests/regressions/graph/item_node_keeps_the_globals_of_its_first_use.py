@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """`node["red"]` returns the node of its first use, with the globals of that time (VAL1, VAL2).
 
 With --control the items are read by `caravel.task(operator.getitem).bind`.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A seeded returned graph draws other numbers on a cluster than in `run_sequential` (RND2).
 
 It passes on an input of 800 KB. With --control that input has 16 bytes.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A task's changes survive `run_sequential`, and reach later runs on the cluster (VAL13, VAL3).
 
 One is to an upper-case global instance that has only class attributes. The other is a new class

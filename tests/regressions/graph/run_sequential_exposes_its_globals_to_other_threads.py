@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """While `run_sequential` runs in a thread, another thread binds its old globals (VAL2, API2).
 
 That thread's assignment is also undone. With --control it waits for `run_sequential` to end.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """In `submit_graph`, arguments share nothing with each other or with globals (VAL10, VAL11).
 
 With --control the same calls are bound with `bind`.

@@ -1,4 +1,5 @@
 # marks: slow
+# shared-cluster: 1
 """With `__del__ = close`, a task's copy deletes the files of the client's object.
 
 The control's `__del__` calls `close`.

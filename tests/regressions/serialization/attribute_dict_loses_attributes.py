@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A dict subclass with `self.__dict__ = self` arrives without attributes.
 
 With `--control`, the instance has a separate `__dict__`.

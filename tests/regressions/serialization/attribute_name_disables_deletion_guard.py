@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A copy's `__del__` that only deletes removes the client's file, if it names `self.copy_path`.
 
 `_WRITE_NAME` also matches attributes such as `copy_path`, `writer`, `saved` and `to_delete`.

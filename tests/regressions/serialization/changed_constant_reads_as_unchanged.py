@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A task changes a global instance and returns it. Readers get the instance from before the change.
 
 The content digest is equal for any two sentinels, and for two classes of one name.

@@ -1,5 +1,6 @@
 # case: argument
 # case: global
+# shared-cluster: 1
 """A large dict that another thread updates reaches a task with its keys on other keys' values.
 
 The thread keeps a window of recent tiles, and each key of `areas` always has its own value. The

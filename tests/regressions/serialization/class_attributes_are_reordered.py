@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A task sees the attributes of the user's classes in alphabetical order (VAL1, P2).
 
 The order of `__subclasses__()` and of a local module's names changes too.

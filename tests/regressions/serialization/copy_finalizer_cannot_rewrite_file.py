@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """An argument's `__del__` writes its rows: it removes the old file, and creates a new one.
 
 The run completes, and the rows are lost. No object is returned. The control omits the removal.

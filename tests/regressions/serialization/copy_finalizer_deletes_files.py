@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A copy's finalizer runs in the executor, and deletes files that the original still owns.
 
 First an argument with `__del__`, then a `TemporaryDirectory` that one task returns to the next.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A copy's `__del__` that unlinks a file and rewrites it with `ndarray.tofile` writes nothing.
 
 The control writes the same bytes with `Path.write_bytes`, which `_WRITE_NAME` matches.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """Each copy runs the user's `__new__` or `__setitem__` again, so values change silently.
 
 Globals and arguments bypass the hooks of a plain class or dict, but outputs do not. Those of a

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """Each instance of a `Counter` or `defaultdict` subclass pickles its attributes once more.
 
 2,000 counters that share one vocabulary pickle it 2,000 times. The control derives from `dict`.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A `Counter` or `defaultdict` subclass whose `__init__` creates a lock can no longer be sent.
 
 With `--control`, the attribute is a picklable context manager.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A `datetime` argument whose `tzinfo` has a class of the script fails its run (VAL1).
 
 With --control the same value is inside a list.

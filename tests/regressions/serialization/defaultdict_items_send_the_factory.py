@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """The `items()` of a `defaultdict` are pickled with its factory, and all that the factory holds.
 
 0.4.0 sent only the items. The control returns a list of them.

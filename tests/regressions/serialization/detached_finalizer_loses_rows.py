@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A task returns an object whose `weakref.finalize` appends its rows to a file. They are lost.
 
 The finalizer deletes nothing. The control returns only the rows.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """`credentials.keys()` in an output or an argument stores the dict's values with the run.
 
 Each reader of the result gets them.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """More than 128 disjoint chips of one array become read-only in an output (VAL1, VAL10, VAL11).
 
 No two chips share an item. With --control there are 128.

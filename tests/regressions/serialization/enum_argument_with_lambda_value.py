@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A member of a script's enum cannot be an argument if its value is a lambda.
 
 The control passes the member's name.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A task's copy of an enum lacks its metaclass, so it iterates over other members.
 
 The control filters the members in the task.

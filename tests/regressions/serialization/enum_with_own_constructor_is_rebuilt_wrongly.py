@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """An enum with its own `__new__` gets other member data in a task, or cannot load (VAL1).
 
 With --control the enums have the same strings and numbers, and no `__new__`.

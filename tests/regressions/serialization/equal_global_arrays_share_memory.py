@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """Two distinct arrays above 256 KiB with equal content become one array in a task (VAL1, P2).
 
 It affects globals, closures, default values and the attributes of a bound method's object.

@@ -1,4 +1,5 @@
 # marks: slow
+# shared-cluster: 1
 """A `weakref.finalize` never publishes its file if it imports its writer inside the function.
 
 The control calls the same writer as `shutil.copyfile`.

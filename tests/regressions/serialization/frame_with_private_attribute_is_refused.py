@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A dataframe is refused for an underscored attribute that pandas omits from its pickle.
 
 The control has no such attribute.

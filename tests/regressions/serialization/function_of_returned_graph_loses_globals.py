@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A task assigns a global and returns a graph. A function from that graph reads the old value.
 
 The direct calls and 0.4.0 give the assigned value.

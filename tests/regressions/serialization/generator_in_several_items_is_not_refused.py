@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """Tasks draw equal numbers from one generator that several items of an output hold (RND4).
 
 With --control each task takes the whole output and selects its item.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A task cannot load a `get_output` value that refers to a local module's function (REU6).
 
 With --control the value is read with `result` and passed as a literal.

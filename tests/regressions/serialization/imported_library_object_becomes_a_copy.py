@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """After `from matplotlib import rcParams`, a task's `rcParams` is not Matplotlib's (VAL1).
 
 So the task's own settings have no effect. `zarr.config`, `sys.path` and the like fail likewise.

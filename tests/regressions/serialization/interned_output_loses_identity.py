@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """An output whose class interns its instances in `__new__` is no longer the reader's instance.
 
 With `--control`, the classes define `__reduce__`.

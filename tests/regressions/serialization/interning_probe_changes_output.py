@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """Serializing an output calls its class's `__new__`, whose side effects change that output.
 
 A returned registry grows without end, or gets an extra item.

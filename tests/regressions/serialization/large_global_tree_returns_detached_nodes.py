@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A returned child of a global tree with over 1,024 nodes is not among its own parent's children.
 
 The parent is the reader's own object, and the child is a copy.

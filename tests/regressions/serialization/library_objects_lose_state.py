@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A masked array and a dataframe subclass lose attributes, and a geometry its precision grid.
 
 Plain array subclasses and plain dataframes keep attributes. The control builds them in the task.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A task that returns one of 1,000 global objects with a common list does not finish.
 
 Each constant's digest walks all constants' children again.

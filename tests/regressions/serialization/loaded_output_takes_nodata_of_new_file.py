@@ -1,4 +1,5 @@
 # marks: slow
+# shared-cluster: 1
 """A loaded raster in an output takes `rio.nodata` from the file that has since replaced its own.
 
 The control gives each scene its own path.

@@ -1,4 +1,5 @@
 # marks: slow
+# shared-cluster: 1
 """Loaded rasters that were read in turn from one scratch path fail in `rio.reproject`.
 
 The error advises to load the data, which the program has done. The control has a path per scene.

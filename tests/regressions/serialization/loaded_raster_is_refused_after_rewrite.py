@@ -1,5 +1,6 @@
 # case: argument
 # case: output
+# shared-cluster: 1
 """A raster that is fully loaded cannot be exported once its file has been rewritten.
 
 rioxarray asks the raster's file manager for `nodata` and the profile, and `VerifyingOpener` refuses

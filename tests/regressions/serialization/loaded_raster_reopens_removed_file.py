@@ -1,4 +1,5 @@
 # marks: slow
+# shared-cluster: 1
 """A raster that a task has loaded from a temporary file fails in the next task's `rio` methods.
 
 The control's file stays.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """`bind` pickles an object's live containers in place of the copies that `__getstate__` made.
 
 `Catalog.__getstate__` copies its list under the lock that the writing thread holds too, so

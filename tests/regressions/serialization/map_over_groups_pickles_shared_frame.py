@@ -1,4 +1,5 @@
 # marks: slow
+# shared-cluster: 1
 """`map` over the groups of a dataframe with list cells pickles the shared frame for each call.
 
 The control passes the frame in the same way, but its groups hold none of the frame's lists.

@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 1
 """An assignment to a property of an installed module does not reach the task. Needs torch.
 
 The control assigns in a setup function.

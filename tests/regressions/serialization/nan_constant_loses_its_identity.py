@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """`np.nan` in a default, a global or an argument is no longer `np.nan` in a task (VAL1, VAL10).
 
 `is`, `in` and dict lookups then give the other answer. With --control the constant is None.

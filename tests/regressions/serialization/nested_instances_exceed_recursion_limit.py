@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A chain of 290 frozen dataclass instances can no longer be an output.
 
 With `--control`, the class is not frozen.

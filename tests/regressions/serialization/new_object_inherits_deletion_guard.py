@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """An object that was never sent cannot delete its own file, in an executor and in the client.
 
 It has `__slots__`, and the address of a copy that has been freed. The control adds `__weakref__`.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A function in a library option keeps the globals of the first `bind`.
 
 The control assigns a new function after the change.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A run completes, but nobody can read an output whose class forwards with `__getattr__`.
 
 The same object works as an argument and as a global. The second output is an exception that a

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """Five kinds of change to an installed package's dict or list do not reach the task.
 
 The control makes the same changes with `package.table[key] = value` and `package.table = ...`.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A patch of an installed function that uses `functools.wraps` does not reach tasks (VAL22, VAL1).
 
 The task silently calls the original. With --control the patch has no `functools.wraps`.

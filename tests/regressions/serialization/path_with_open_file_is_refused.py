@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A `Path` subclass that has cached an open text file is refused. 0.4.0 sent only the path.
 
 The control does not read the header in the client.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """After a cell has run many times, tasks execute an earlier version of its base class (VAL1).
 
 The subclass is unchanged, so it gets the token of a version that the client has garbage collected.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """`table.dtype.names = ...` counts as no change of a structured array (VAL2, VAL3).
 
 A later `bind` sends the old names, and a task's renaming reaches the next task.

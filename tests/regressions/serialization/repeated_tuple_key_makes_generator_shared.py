@@ -3,6 +3,7 @@
 # case: date
 # case: enum
 # case: numpy
+# shared-cluster: 1
 """A task's own generator counts as shared if one item is taken twice by a key such as a tuple.
 
 `plans[key]["generator"]` and `plans[key]["name"]` create two nodes for `plans[key]`, since only

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A module-level constant or function that one task returns is a copy in the next (VAL10, P2).
 
 The copy of an instance equals no constant, and the copy of a function has its own globals.

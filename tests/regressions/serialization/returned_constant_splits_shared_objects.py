@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """An output with a global instance (or a function) and one of its lists loses their sharing.
 
 The reader takes its own instance (or globals), and a copy of the list.

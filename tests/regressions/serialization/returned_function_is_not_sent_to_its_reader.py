@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A reader cannot load a local module's function that its producer also calls by name (VAL1).
 
 With --control the producer only takes it from the table.

@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A list of 64 or more SciPy result tuples loses their extra fields (VAL1, P4).
 
 The run of `linregress` completes, but no process can load its output.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """`np.ma.set_fill_value(array, ...)` changes only its argument, but `submit` refuses the script.
 
 The control calls the method of the array instead.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A set of integers iterates in another order in a task, so it no longer matches its list.
 
 `PYTHONHASHSEED` does not affect integers. The control uses a tuple.

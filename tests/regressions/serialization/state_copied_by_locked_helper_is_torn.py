@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A thread-safe object arrives torn if its lock is a class attribute that a helper acquires.
 
 `__getstate__` copies the list under that lock, through another method, so

@@ -1,4 +1,5 @@
 # marks: slow
+# shared-cluster: 1
 """An object arrives torn if its `__getstate__` copies a list under `with open(...)` and `flock`.
 
 `pickle.dumps` always gives a consistent state. The fix of N604 takes `open` as no lock, so the live

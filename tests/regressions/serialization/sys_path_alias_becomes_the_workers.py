@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A global that refers to `sys.path` has the executor's entries instead of the client's.
 
 0.4.0 is right. With `--control`, the global is a copy of the list.

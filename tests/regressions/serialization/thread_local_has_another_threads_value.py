@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A `bind` sends another thread's values of a global `threading.local` (VAL1, API2).
 
 Each thread sets its value once, and the binds do not overlap. With --control it is a `ContextVar`.

@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 1
 """With `reuse=`, a task whose argument is an equal tensor executes again. Needs torch.
 
 The control passes NumPy arrays.

@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 2
 """Under `autocast`, a task computes other gradients than the direct call.
 
 The control passes `cache_enabled=False`.

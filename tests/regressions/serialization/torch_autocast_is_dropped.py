@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 1
 """`torch.autocast` and `torch.inference_mode` around `bind` do not reach the task. Needs torch.
 
 A `SerializationError` counts as correct. The control uses `torch.no_grad`, which is sent.

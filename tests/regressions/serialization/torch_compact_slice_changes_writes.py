@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 1
 """A task gets a contiguous copy of a tensor slice, so `reshape` and `contiguous` no longer copy it.
 
 The function centers a copy of a crop, and returns the sum of the crop itself.

@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 2
 """`with torch.device(...)` around `bind` does not reach the task.
 
 The control selects the default device.

@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 1
 """Six tasks draw the same number from a global `torch.Generator`, with no error. Needs torch.
 
 A NumPy generator in that position raises `SharedGeneratorError`, which also counts as correct.

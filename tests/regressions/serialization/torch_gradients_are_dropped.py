@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 1
 """A parameter loses `.grad` and its hooks, so an optimizer step does nothing. Needs torch.
 
 The control makes both calls in one task, and registers the hook there.

@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 1
 """A task's `backward()` leaves `.grad` in a global model, for later tasks and runs. Needs torch.
 
 The control resets the gradients in the task.

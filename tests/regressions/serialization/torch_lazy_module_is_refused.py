@@ -2,6 +2,7 @@
 # marks: slow
 # case: global
 # case: argument
+# shared-cluster: 1
 """A model with a `LazyLinear` or `LazyConv2d` that has not been called yet cannot be sent.
 
 The control calls the model once before `bind`.

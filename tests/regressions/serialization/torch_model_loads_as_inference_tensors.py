@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 2
 """Under `inference_mode`, a task's ordinary tensors load as inference tensors.
 
 The control binds under `torch.no_grad`.

@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 2
 """A tensor's hook still runs after the task has removed it.
 
 The control removes the hook in the client.

@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 2
 """A model whose `.data` was replaced after `backward()` cannot be loaded.
 
 Pruning leaves a gradient of the old shape. The control clears the gradient first.

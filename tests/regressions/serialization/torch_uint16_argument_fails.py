@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 1
 """A `uint16` tensor, as of a Sentinel-2 band, fails its run as an argument. Needs torch.
 
 The control uses `int16`.

@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 2
 """A tensor whose gradient hook cannot be pickled is refused, although no task runs it.
 
 The control removes the hook.

@@ -1,5 +1,6 @@
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
+# shared-cluster: 1
 """Two tensors on one storage become separate copies, without an error. Needs torch.
 
 The control creates the views in the task that writes to them.

@@ -1,4 +1,5 @@
 # marks: slow
+# shared-cluster: 2
 """One transient status 400 makes a write of a part of a Zarr chunk overwrite another run's write.
 
 The S3 mock has conditional PUTs. It stalls one upload until the other run has completed, and then

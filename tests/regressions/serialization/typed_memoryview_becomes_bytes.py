@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A `memoryview` of numbers arrives as its raw bytes, with no error (VAL1).
 
 With --control the value is the `array.array` itself.

@@ -1,3 +1,4 @@
+# shared-cluster: 1
 """A change inside a class attribute such as `__registry__` or `_cache_` is not seen (VAL2, VAL3).
 
 A later `bind` sends the old content, and a task's change reaches the next task.

@@ -1,5 +1,6 @@
+# known-issue: N553
 # marks: slow
-"""Replicates drew equal numbers without an error if any reachable helper called a method named `set_state`.
+"""Replicates draw equal numbers without an error if any reachable helper calls a method named `set_state`.
 
 The helper only records progress, and seeds nothing. With --control its method is named `set_stage`.
 """

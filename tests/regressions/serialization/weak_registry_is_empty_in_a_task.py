@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A global `WeakValueDictionary` loses its entries in a task, with no error (VAL1).
 
 The list that keeps them alive is no global of the task. With --control the registry is a dict.

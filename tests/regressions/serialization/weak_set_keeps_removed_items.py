@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A `WeakSet` in an output keeps an item whose last strong reference the task removes.
 
 With `--control`, the task also discards the item from the set.

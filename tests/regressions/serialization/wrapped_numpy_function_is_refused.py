@@ -1,3 +1,4 @@
+# shared-cluster: 2
 """A `functools.wraps` patch of `numpy.mean` fails its tasks. 0.4.0 dropped the patch.
 
 So a tracing wrapper, which gave the right result, now fails the run.

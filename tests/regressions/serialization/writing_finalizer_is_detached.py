@@ -1,5 +1,6 @@
 # case: named
 # case: archive
+# shared-cluster: 1
 """A returned object's `weakref.finalize` that writes a file never runs, so the file is lost.
 
 `named`: the callback is a method called `_cleanup`, as in `tempfile`. It deletes nothing.

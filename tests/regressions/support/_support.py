@@ -6,6 +6,7 @@ import pickle
 import sys
 import tempfile
 import time
+import types
 from pathlib import Path
 
 import caravel
@@ -56,7 +57,10 @@ def start_cluster(workers: int = 1, slots: int = 1, memory_limit: int = 512 << 2
 
 @contextlib.contextmanager
 def start_value_cluster(worker_count=1, slot_count=2):
-    """Yield a cluster of separate processes in a temporary directory."""
+    """Yield a new cluster, or the shared one of that size, which has only `connect`."""
+    if cluster_file := os.environ.get(f"SHARED_CLUSTER_{worker_count}_{slot_count}"):
+        yield types.SimpleNamespace(connect=lambda: caravel.connect(cluster_file))
+        return
     with (
         tempfile.TemporaryDirectory() as directory,
         caravel.LocalCluster(
@@ -72,16 +76,10 @@ def start_value_cluster(worker_count=1, slot_count=2):
 
 @contextlib.contextmanager
 def start_value_client(worker_count=1, slot_count=1):
-    """Yield a client of a new cluster. The working directory is temporary."""
+    """Yield a client of `start_value_cluster`. The working directory is temporary."""
     with (
         tempfile.TemporaryDirectory() as directory,
-        caravel.LocalCluster(
-            workers=worker_count,
-            slots=slot_count,
-            shards=1,
-            directory=f"{directory}/cluster",
-            memory_limit=1 << 30,
-        ) as cluster,
+        start_value_cluster(worker_count, slot_count) as cluster,
         cluster.connect() as client,
     ):
         os.mkdir(f"{directory}/work")
