@@ -55,6 +55,7 @@ class UploadBlob(Message):
     available_size: Size
     is_background: bool
     read_token: bytes = b""  # Without it, the role "user" must also send a blob that is stored.
+    result_size: Size = 0  # An estimate of its run's uploads to all shards. Less goes first.
 
 
 class RelayBlob(Message):
@@ -63,6 +64,7 @@ class RelayBlob(Message):
     blob_id: CheckedBlobId
     blob_size: PositiveSize
     peer_address: str
+    result_size: Size = 0  # See `UploadBlob`.
 
 
 class SignUpload(Message):

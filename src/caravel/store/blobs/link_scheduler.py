@@ -11,6 +11,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Iterator
 
 from caravel.protocol import limits
+from caravel.protocol.blob_messages import UploadBlob
 from caravel.store_client.blobs.download import SizeRecorder
 from caravel.transport.flow_control.grant_window import GrantWindow
 from caravel.transport.flow_control.link_meter import LinkMeter
@@ -52,15 +53,17 @@ class LinkScheduler:
         self._lone_grant: tuple[Flow, float] | None = None  # Until its first bytes arrive.
         self._timer: asyncio.Handle | None = None
 
-    def compute_due_time(self, group_id: bytes, size: int, is_background: bool) -> float:
+    def compute_due_time(self, group_id: bytes, request: UploadBlob) -> float:
         now, due_times = asyncio.get_running_loop().time(), self._group_due_times
-        if is_background:
+        if request.is_background:
             return now + _BACKGROUND_DELAY_S
         while due_times and due_times[oldest_id := next(iter(due_times))] < now:
             del due_times[oldest_id]
         start_time = max(now, due_times.pop(group_id, now))
-        due_times[group_id] = min(start_time + size / _NOMINAL_RATE, now + _MAX_UPLOAD_DELAY_S)
-        return due_times[group_id]
+        max_time = now + _MAX_UPLOAD_DELAY_S
+        due_times[group_id] = min(start_time + request.blob_size / _NOMINAL_RATE, max_time)
+        # This replica sees only a few blobs of a result that is spread over all shards.
+        return max(due_times[group_id], min(now + request.result_size / _NOMINAL_RATE, max_time))
 
     def estimate_delay_s(self, size: int) -> float:
         """Return when a further upload of `size` bytes would end, if it went last."""

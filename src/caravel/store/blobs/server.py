@@ -257,7 +257,7 @@ class BlobServer:
         user_name = connection.principal.name.encode()
         group_id = user_name if is_content_blob(blob_id) else blob_id[1 + DIGEST_SIZE :]
         flow = Flow(
-            self._scheduler.compute_due_time(group_id, body.blob_size, body.is_background),
+            self._scheduler.compute_due_time(group_id, body),
             min(body.available_size, body.blob_size),
             lambda size: connection.send(messages.Grant(body.upload_id, size), expects_more=False),
             _get_min_round_trip_s(connection),
@@ -292,7 +292,7 @@ class BlobServer:
     async def _send_to_peer(
         self, body: messages.RelayBlob, upload: IncomingUpload | None
     ) -> messages.BlobResult:
-        source = RelaySource(self._storage, body.blob_id, body.blob_size, upload)
+        source = RelaySource(self._storage, body, upload)
         try:
             for link in self._get_peer_links():
                 if link.address == body.peer_address:

@@ -3,9 +3,8 @@
 import asyncio
 import contextlib
 
-from caravel.protocol.blob_messages import UploadBlob
+from caravel.protocol.blob_messages import RelayBlob, UploadBlob
 from caravel.protocol.errors import BlobTransferError
-from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE
 from caravel.store.blobs.link_scheduler import Flow, LinkScheduler
 from caravel.store.blobs.storage import BlobStorage, BlobWriter
@@ -91,9 +90,10 @@ class RelaySource:
     """A `BlobSource` that reads back what `upload` has written, so a slow peer costs no memory."""
 
     def __init__(
-        self, storage: BlobStorage, blob_id: BlobId, blob_size: int, upload: IncomingUpload | None
+        self, storage: BlobStorage, request: RelayBlob, upload: IncomingUpload | None
     ) -> None:
-        self.blob_id, self.blob_size = blob_id, blob_size
+        self.blob_id, self.blob_size = request.blob_id, request.blob_size
+        self.result_size = request.result_size
         self._storage = storage
         self._upload = upload
 

@@ -10,9 +10,9 @@ import random
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
-from caravel.protocol.blob_messages import BlobsSaved, SignedUpload, SignUpload
+from caravel.protocol.blob_messages import BlobsSaved, RequestCollection, SignedUpload, SignUpload
 from caravel.protocol.blob_pins import find_blob_shard
 from caravel.protocol.errors import (
     BlobTransferError,
@@ -56,6 +56,14 @@ _MAX_LAG_COUNT = 4096
 _MAX_READ_TOKEN_COUNT = 100_000  # A blob whose token was dropped is uploaded again.
 
 
+class UploadHints(NamedTuple):
+    result_size: int = 0  # See `UploadBlob`.
+    replica_indices: list[int] | None = None  # The order in which to prefer the replicas' disks.
+
+
+_NO_HINTS = UploadHints()
+
+
 @dataclasses.dataclass(slots=True)
 class _UploadGroup:
     """Small uploads of one event loop iteration, which share one request per replica."""
@@ -93,12 +101,11 @@ class BlobClient:
         blobs: Mapping[BlobId, bytes | memoryview],
         timeout_s: float | None,
         waits_for_queue: bool = False,
-        replica_indices: list[int] | None = None,
+        hints: UploadHints = _NO_HINTS,
     ) -> list[BlobReceipt]:
         """Make `blobs` durable. The caller may reuse its buffers once this returns or raises.
 
         With `waits_for_queue`, small blobs do not time out while the bucket accepts earlier ones.
-        `replica_indices` is the order in which large blobs prefer the replicas' disks.
         """
         if not blobs:
             return []
@@ -106,7 +113,7 @@ class BlobClient:
         size = sum(map(len, blobs.values()))
         if size > MAX_BATCHED_BLOB_SIZE:
             async with _limit_duration(operation, timeout_s, {}) as failures:
-                return await self._upload_blobs(shard_index, blobs, failures, replica_indices)
+                return await self._upload_blobs(shard_index, blobs, failures, hints)
         group = self._open_groups.get(shard_index)
         if group is None or group.size + size > MAX_UNCONDITIONAL_BATCH_SIZE:
             group = self._open_group(shard_index)
@@ -142,6 +149,12 @@ class BlobClient:
             indices = self._order_replicas(shard_index)
             for index in indices[: len(indices) // 2 + 1]:
                 self._get_link(shard_index, index).start_connecting()
+
+    def abandon_upload(self, shard_index: int, blob_id: BlobId) -> None:
+        """Ask the shard to delete the blob now if it is unreferenced. The request may be lost."""
+        with contextlib.suppress(ClusterUnavailableError):
+            for link in self.list_links(shard_index):
+                link.send_notice(RequestCollection([blob_id]))
 
     async def read_blob(
         self,
@@ -215,13 +228,13 @@ class BlobClient:
         shard_index: int,
         blobs: Mapping[BlobId, bytes | memoryview],
         failures: _Failures,
-        replica_indices: list[int] | None = None,
+        hints: UploadHints = _NO_HINTS,
     ) -> list[BlobReceipt]:
-        with split_into_parts(blobs) as parts:
+        with split_into_parts(blobs, hints.result_size) as parts:
             if not self._uses_object_storage:
                 with contextlib.suppress(SharedBlobStorageError):
                     return await self._upload_to_majority(
-                        shard_index, parts, failures, replica_indices
+                        shard_index, parts, failures, hints.replica_indices
                     )
                 self._uses_object_storage = True
             return [await self._upload_to_bucket(shard_index, parts, failures)]

@@ -28,6 +28,7 @@ _WINDOW_PART_COUNT = 8
 class BlobSource(Protocol):
     blob_id: BlobId
     blob_size: int
+    result_size: int  # See `UploadBlob`.
 
     def get_available_size(self) -> int: ...
 
@@ -40,8 +41,9 @@ class BlobSource(Protocol):
 class BufferSource:
     """A `BlobSource`. `is_offered` is set once its first replica knows of the upload."""
 
-    def __init__(self, blob_id: BlobId, data: memoryview) -> None:
+    def __init__(self, blob_id: BlobId, data: memoryview, result_size: int = 0) -> None:
         self.blob_id, self.blob_size = blob_id, len(data)
+        self.result_size = result_size
         self.data = data
         self.last_read_time = time.monotonic()
         self.is_offered = asyncio.Event()
@@ -62,14 +64,16 @@ UploadPart = Batch | BufferSource
 
 
 @contextlib.contextmanager
-def split_into_parts(blobs: Mapping[BlobId, bytes | memoryview]) -> Iterator[list[UploadPart]]:
+def split_into_parts(
+    blobs: Mapping[BlobId, bytes | memoryview], result_size: int
+) -> Iterator[list[UploadPart]]:
     views = {blob_id: memoryview(data) for blob_id, data in blobs.items()}
     sources: list[BufferSource] = []
     batches: list[Batch] = []
     batch_size = 0
     for blob_id, view in views.items():
         if len(view) > MAX_BATCHED_BLOB_SIZE:
-            sources.append(BufferSource(blob_id, view))
+            sources.append(BufferSource(blob_id, view, result_size))
             continue
         batch_size += len(view)
         if not batches or batch_size > BLOB_CHUNK_SIZE or len(batches[-1]) == MAX_BLOB_BATCH_COUNT:
@@ -115,6 +119,7 @@ class ReplicaUpload:
         body = messages.UploadBlob(
             upload_id, source.blob_id, source.blob_size, available_size, self.is_background
         )
+        body.result_size = source.result_size
         body.read_token = link.read_tokens.get(source.blob_id, b"")
 
         async def announce_data(announced_size: int) -> None:
@@ -156,7 +161,9 @@ class ReplicaUpload:
             part.is_offered.set()
         else:
             await part.is_offered.wait()
-            body = messages.RelayBlob(part.blob_id, part.blob_size, self.link.address)
+            body = messages.RelayBlob(
+                part.blob_id, part.blob_size, self.link.address, part.result_size
+            )
             self._record_result(await self.relay_link.send_request(body, self.silence_timeout_s))
 
     async def _send_batch(self, batch: Batch) -> None:

@@ -13,7 +13,7 @@ from caravel.protocol.identifiers import build_output_blob_id, get_shard_index
 from caravel.protocol.limits import KIB
 from caravel.protocol.tasks import BlobReceipt, TaskSpec
 from caravel.store_client.blobs.backlogs import ShardBacklog, measure_backlogs
-from caravel.store_client.blobs.client import BlobClient
+from caravel.store_client.blobs.client import BlobClient, UploadHints
 from caravel.store_client.blobs.concurrency import cancel_tasks
 from caravel.worker.execution.pin_requests import PinRequests
 
@@ -32,6 +32,7 @@ _HEDGE_POLL_INTERVAL_S = 0.1
 _INITIAL_UPLOAD_RATE = 40e6
 _RATE_SMOOTHING = 0.3
 SUSPICION_DURATION_S = 10.0
+_CLEANUP_DELAY_S = 2.0  # A replica may still be syncing the blob of an abandoned attempt.
 _INVERSE_GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 
 
@@ -98,6 +99,12 @@ class OutputSpreader:
                 duration_s = max(expected_s, peak_size / self._upload_rate)
                 delay_s = MIN_HEDGE_DELAY_S + _HEDGE_DURATION_FACTOR * duration_s
                 if time.monotonic() > wait_start_time + delay_s:
+                    logger.warning(
+                        "an upload of run_id=%s to shard_indices=%s exceeds delay_s=%.1f",
+                        spec.run_id,
+                        list(attempts.values()),
+                        delay_s,
+                    )
                     break
                 done, _ = await asyncio.wait(
                     attempts, timeout=_HEDGE_POLL_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
@@ -163,14 +170,22 @@ class OutputSpreader:
         replica_indices: list[int] | None,
         timeout_s: float,
     ) -> SavedOutput:
-        blobs = {build_output_blob_id(spec.run_id, digest): data}
-        receipts = await self._blob_client.upload_blobs(
-            shard_index, blobs, timeout_s, replica_indices=replica_indices
-        )
-        if shard_index == get_shard_index(spec.run_id):
-            return SavedOutput(None, receipts)
-        await self._pins.request_pin(build_pin_id(spec.run_id, digest, shard_index), receipts)
-        return SavedOutput(shard_index, [])
+        blob_id = build_output_blob_id(spec.run_id, digest)
+        hints = UploadHints(len(data) * spec.durable_task_count, replica_indices)
+        try:
+            receipts = await self._blob_client.upload_blobs(
+                shard_index, {blob_id: data}, timeout_s, hints=hints
+            )
+            if shard_index == get_shard_index(spec.run_id):
+                return SavedOutput(None, receipts)
+            await self._pins.request_pin(build_pin_id(spec.run_id, digest, shard_index), receipts)
+            return SavedOutput(shard_index, [])
+        except BaseException:
+            abandon_upload = self._blob_client.abandon_upload
+            asyncio.get_running_loop().call_later(
+                _CLEANUP_DELAY_S, abandon_upload, shard_index, blob_id
+            )
+            raise
 
     def _record_success(self, started_indices: list[int], shard_index: int) -> None:
         for overtaken_index in started_indices[: started_indices.index(shard_index)]:
