@@ -10,7 +10,7 @@ import random
 import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 from caravel.protocol.blob_messages import BlobsSaved, RequestCollection, SignedUpload, SignUpload
 from caravel.protocol.blob_pins import find_blob_shard
@@ -29,8 +29,10 @@ from caravel.store_client.blobs.majority_upload import MAX_UNRELAYED_SIZE, Lag, 
 from caravel.store_client.blobs.sending import (
     MAX_BATCHED_BLOB_SIZE,
     MAX_UNCONDITIONAL_BATCH_SIZE,
+    NO_HINTS,
     BufferSource,
     ReplicaUpload,
+    UploadHints,
     UploadPart,
     merge_receipts,
     split_into_parts,
@@ -54,14 +56,6 @@ _MAX_BUCKET_RETRY_DELAY_S = 3600.0
 _BUCKET_WINDOW_PART_COUNT = 8
 _MAX_LAG_COUNT = 4096
 _MAX_READ_TOKEN_COUNT = 100_000  # A blob whose token was dropped is uploaded again.
-
-
-class UploadHints(NamedTuple):
-    result_size: int = 0  # See `UploadBlob`.
-    replica_indices: list[int] | None = None  # The order in which to prefer the replicas' disks.
-
-
-_NO_HINTS = UploadHints()
 
 
 @dataclasses.dataclass(slots=True)
@@ -101,7 +95,7 @@ class BlobClient:
         blobs: Mapping[BlobId, bytes | memoryview],
         timeout_s: float | None,
         waits_for_queue: bool = False,
-        hints: UploadHints = _NO_HINTS,
+        hints: UploadHints = NO_HINTS,
     ) -> list[BlobReceipt]:
         """Make `blobs` durable. The caller may reuse its buffers once this returns or raises.
 
@@ -228,14 +222,12 @@ class BlobClient:
         shard_index: int,
         blobs: Mapping[BlobId, bytes | memoryview],
         failures: _Failures,
-        hints: UploadHints = _NO_HINTS,
+        hints: UploadHints = NO_HINTS,
     ) -> list[BlobReceipt]:
-        with split_into_parts(blobs, hints.result_size) as parts:
+        with split_into_parts(blobs, hints) as parts:
             if not self._uses_object_storage:
                 with contextlib.suppress(SharedBlobStorageError):
-                    return await self._upload_to_majority(
-                        shard_index, parts, failures, hints.replica_indices
-                    )
+                    return await self._upload_to_majority(shard_index, parts, failures, hints)
                 self._uses_object_storage = True
             return [await self._upload_to_bucket(shard_index, parts, failures)]
 
@@ -298,7 +290,7 @@ class BlobClient:
         shard_index: int,
         parts: list[UploadPart],
         failures: _Failures,
-        replica_indices: list[int] | None,
+        hints: UploadHints,
     ) -> list[BlobReceipt]:
         def retry_upload(
             index: int, upload: Callable[[BlobLink], Awaitable[BlobReceipt]]
@@ -310,9 +302,10 @@ class BlobClient:
         # A fixed order reuses connections. A random one spreads large blobs, and lets a repeat
         # avoid a replica with stale receipts.
         size = sum(part.blob_size for part in parts if isinstance(part, BufferSource))
-        is_relayed = size > 0 and self._streaming_size + size > MAX_UNRELAYED_SIZE
+        competing_size = max(self._streaming_size + size, hints.result_size)
+        is_relayed = size > 0 and competing_size > MAX_UNRELAYED_SIZE
         rotation = _random.getrandbits(16) if is_relayed else 0
-        indices = replica_indices or self._order_replicas(shard_index, rotation)
+        indices = hints.replica_indices or self._order_replicas(shard_index, rotation)
         links = {index: self._get_link(shard_index, index) for index in indices}
         self._streaming_size += size
         upload = MajorityUpload(links, parts, retry_upload)

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import dataclasses
 import time
-from collections.abc import Iterator, Mapping
-from typing import Protocol
+from collections.abc import Collection, Iterator, Mapping
+from typing import NamedTuple, Protocol
 
 from caravel.protocol import blob_messages as messages
 from caravel.protocol.errors import BlobTransferError, SharedBlobStorageError
@@ -23,6 +23,17 @@ MAX_BATCHED_BLOB_SIZE = 64 * KIB
 MAX_UNCONDITIONAL_BATCH_SIZE = 256 * KIB
 _MAX_FRAME_DATA_SIZE = 512 * KIB
 _WINDOW_PART_COUNT = 8
+MAX_PAUSE_S = 0.5
+
+
+class UploadHints(NamedTuple):
+    result_size: int = 0  # See `UploadBlob`.
+    replica_indices: list[int] | None = None  # The order in which to prefer the replicas' disks.
+    # While this has items, the upload pauses for them, up to `MAX_PAUSE_S` in total.
+    urgent_uploads: Collection[asyncio.Future[None]] = ()
+
+
+NO_HINTS = UploadHints()
 
 
 class BlobSource(Protocol):
@@ -41,9 +52,11 @@ class BlobSource(Protocol):
 class BufferSource:
     """A `BlobSource`. `is_offered` is set once its first replica knows of the upload."""
 
-    def __init__(self, blob_id: BlobId, data: memoryview, result_size: int = 0) -> None:
+    def __init__(self, blob_id: BlobId, data: memoryview, hints: UploadHints = NO_HINTS) -> None:
         self.blob_id, self.blob_size = blob_id, len(data)
-        self.result_size = result_size
+        self.result_size = hints.result_size
+        self._urgent_uploads = hints.urgent_uploads
+        self._remaining_pause_s = MAX_PAUSE_S
         self.data = data
         self.last_read_time = time.monotonic()
         self.is_offered = asyncio.Event()
@@ -56,6 +69,11 @@ class BufferSource:
 
     async def read_range(self, offset: int, size: int) -> memoryview:
         self.is_offered.set()
+        if self._urgent_uploads and self._remaining_pause_s > 0:
+            start_time = time.monotonic()
+            self.last_read_time = start_time + self._remaining_pause_s  # A pause is no stall.
+            await asyncio.wait(self._urgent_uploads, timeout=self._remaining_pause_s)
+            self._remaining_pause_s -= time.monotonic() - start_time
         self.last_read_time = time.monotonic()
         return self.data[offset : offset + size]
 
@@ -65,7 +83,7 @@ UploadPart = Batch | BufferSource
 
 @contextlib.contextmanager
 def split_into_parts(
-    blobs: Mapping[BlobId, bytes | memoryview], result_size: int
+    blobs: Mapping[BlobId, bytes | memoryview], hints: UploadHints
 ) -> Iterator[list[UploadPart]]:
     views = {blob_id: memoryview(data) for blob_id, data in blobs.items()}
     sources: list[BufferSource] = []
@@ -73,7 +91,7 @@ def split_into_parts(
     batch_size = 0
     for blob_id, view in views.items():
         if len(view) > MAX_BATCHED_BLOB_SIZE:
-            sources.append(BufferSource(blob_id, view, result_size))
+            sources.append(BufferSource(blob_id, view, hints))
             continue
         batch_size += len(view)
         if not batches or batch_size > BLOB_CHUNK_SIZE or len(batches[-1]) == MAX_BLOB_BATCH_COUNT:

@@ -1,10 +1,12 @@
 """Saves the outputs of a large result on all shards, each where it is durable soonest."""
 
 import asyncio
+import dataclasses
 import logging
 import math
 import random
 import time
+from collections.abc import Callable
 from typing import NamedTuple
 
 from caravel.protocol.blob_pins import build_pin_id
@@ -13,9 +15,11 @@ from caravel.protocol.identifiers import build_output_blob_id, get_shard_index
 from caravel.protocol.limits import KIB
 from caravel.protocol.tasks import BlobReceipt, TaskSpec
 from caravel.store_client.blobs.backlogs import ShardBacklog, measure_backlogs
-from caravel.store_client.blobs.client import BlobClient, UploadHints
+from caravel.store_client.blobs.client import BlobClient
 from caravel.store_client.blobs.concurrency import cancel_tasks
+from caravel.store_client.blobs.sending import UploadHints
 from caravel.worker.execution.pin_requests import PinRequests
+from caravel.worker.execution.upload_queue import UploadQueue
 
 logger = logging.getLogger(__name__)
 
@@ -31,8 +35,8 @@ _HEDGE_DURATION_FACTOR = 3
 _HEDGE_POLL_INTERVAL_S = 0.1
 _INITIAL_UPLOAD_RATE = 40e6
 _RATE_SMOOTHING = 0.3
-SUSPICION_DURATION_S = 10.0
-_CLEANUP_DELAY_S = 2.0  # A replica may still be syncing the blob of an abandoned attempt.
+_SUSPICION_DURATION_S = 10.0
+CLEANUP_DELAY_S = 2.0  # A replica may still be syncing the blob of an abandoned attempt.
 _INVERSE_GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
 
 
@@ -41,9 +45,27 @@ class SavedOutput(NamedTuple):
     receipts: list[BlobReceipt]  # Another shard has checked its own.
 
 
+@dataclasses.dataclass
+class _Upload:
+    """One output, with its attempts on different shards."""
+
+    spec: TaskSpec
+    digest: bytes
+    data: bytes | memoryview
+    timeout_s: float
+    release_slot: Callable[[], None]
+    untried_indices: set[int]
+    attempts: dict[asyncio.Task[SavedOutput], int] = dataclasses.field(default_factory=dict)
+    last_error: CaravelError | None = None
+    start_time: float = dataclasses.field(default_factory=time.monotonic)
+    peak_size: int = 0  # Of the worker's active uploads since `start_time`.
+
+
 def list_first_choices(spec: TaskSpec, shard_count: int) -> list[int]:
-    """Return two shard indices. A run's only output prefers the run's shard, which needs no pin."""
+    """Return up to two shards. A run's only output prefers the run's own, which needs no pin."""
     first_index = get_shard_index(spec.run_id)
+    if shard_count == 1:
+        return [first_index]
     if spec.durable_task_count > 1:
         # Multiples of this ratio are evenly distributed, also for task indices with a stride.
         first_index += int(spec.task_index * _INVERSE_GOLDEN_RATIO % 1 * shard_count)
@@ -55,18 +77,17 @@ class OutputSpreader:
     """Its owner updates `shards` in place."""
 
     def __init__(self, shards: list[list[str]], blob_client: BlobClient, pins: PinRequests) -> None:
+        self.queue = UploadQueue()
         self._shards = shards
         self._blob_client = blob_client
         self._pins = pins
         self._suspected_until: dict[int, float] = {}  # By shard index.
-        self._unfinished_size = 0
-        self._upload_rate = _INITIAL_UPLOAD_RATE  # Of all concurrent uploads of this worker.
+        self._upload_rate = _INITIAL_UPLOAD_RATE  # Of all active uploads together.
 
     def should_spread(self, spec: TaskSpec, size: float) -> bool:
         return (
             size >= MIN_SPREAD_BLOB_SIZE
             and size * spec.durable_task_count >= MIN_SPREAD_RESULT_SIZE
-            and len(self._shards) > 1
         )
 
     def prepare_upload(self, spec: TaskSpec) -> None:
@@ -77,69 +98,34 @@ class OutputSpreader:
     async def save_output(
         self, spec: TaskSpec, digest: bytes, data: bytes | memoryview, timeout_s: float
     ) -> SavedOutput:
+        size = len(data)
+        async with self.queue.admit_upload(size, size * spec.durable_task_count) as release_slot:
+            shard_indices = set(range(len(self._shards)))
+            upload = _Upload(spec, digest, data, timeout_s, release_slot, shard_indices)
+            try:
+                return await self._try_shards(upload)
+            finally:
+                await cancel_tasks(upload.attempts)
+
+    async def _try_shards(self, upload: _Upload) -> SavedOutput:
         """Try the better of two shards, then of two others, then the run's own."""
-        own_index, size = get_shard_index(spec.run_id), len(data)
-        attempts: dict[asyncio.Task[SavedOutput], int] = {}  # With their shard indices.
-        errors: list[BaseException] = []
-        untried_indices = set(range(len(self._shards)))
-        start_time, peak_size = time.monotonic(), 0
-
-        def start_attempt(shard_index: int, replica_indices: list[int] | None) -> None:
-            untried_indices.remove(shard_index)
-            upload = self._upload_blob(spec, digest, data, shard_index, replica_indices, timeout_s)
-            attempts[asyncio.create_task(upload)] = shard_index
-
-        async def wait_for_attempts(expected_s: float) -> SavedOutput | None:
-            """Return None once all attempts have failed, or are late."""
-            nonlocal peak_size
-            wait_start_time = time.monotonic()
-            while attempts:
-                # On this worker's own link, a second attempt would only slow the first.
-                peak_size = max(peak_size, self._unfinished_size)
-                duration_s = max(expected_s, peak_size / self._upload_rate)
-                delay_s = MIN_HEDGE_DELAY_S + _HEDGE_DURATION_FACTOR * duration_s
-                if time.monotonic() > wait_start_time + delay_s:
-                    logger.warning(
-                        "an upload of run_id=%s to shard_indices=%s exceeds delay_s=%.1f",
-                        spec.run_id,
-                        list(attempts.values()),
-                        delay_s,
-                    )
-                    break
-                done, _ = await asyncio.wait(
-                    attempts, timeout=_HEDGE_POLL_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in done:
-                    if (error := task.exception()) is None:
-                        self._record_success(list(attempts.values()), attempts[task])
-                        rate = peak_size / (time.monotonic() - start_time)
-                        self._upload_rate += _RATE_SMOOTHING * (rate - self._upload_rate)
-                        return task.result()
-                    if not isinstance(error, CaravelError):
-                        raise error
-                    logger.warning("cannot save an output of run_id=%s: %s", spec.run_id, error)
-                    errors.append(error)
-                    self._suspect_shard(attempts.pop(task))
-            return None
-
-        self._unfinished_size += size
-        try:
-            for first_choices in (list_first_choices(spec, len(self._shards)), []):
-                candidates = self._select_candidates(first_choices, untried_indices)
-                if backlog := await self._choose_shard(candidates, size):
-                    start_attempt(backlog.shard_index, backlog.replica_indices)
-                    if saved_output := await wait_for_attempts(backlog.duration_s):
-                        return saved_output
-                else:
-                    untried_indices -= set(candidates) - {own_index}
-            if own_index in untried_indices:
-                start_attempt(own_index, None)
-            if saved_output := await wait_for_attempts(math.inf):
-                return saved_output
-            raise ClusterUnavailableError(f"no shard has saved the output: {errors[-1]}")
-        finally:
-            self._unfinished_size -= size
-            await cancel_tasks(attempts)
+        own_index = get_shard_index(upload.spec.run_id)
+        for first_choices in (list_first_choices(upload.spec, len(self._shards)), []):
+            candidates = self._select_candidates(first_choices, upload.untried_indices)
+            if backlog := await self._choose_shard(candidates, len(upload.data)):
+                self._start_attempt(upload, backlog.shard_index, backlog.replica_indices)
+                if saved_output := await self._wait_for_attempts(upload, backlog.duration_s):
+                    return saved_output
+            else:
+                upload.untried_indices -= set(candidates) - {own_index}
+        if own_index in upload.untried_indices:
+            self._start_attempt(upload, own_index, None)
+        if saved_output := await self._wait_for_attempts(upload, 0.0):
+            return saved_output
+        upload.release_slot()  # The outputs of other runs may be able to use other shards.
+        if saved_output := await self._wait_for_attempts(upload, math.inf):
+            return saved_output
+        raise ClusterUnavailableError(f"no shard has saved the output: {upload.last_error}")
 
     def _select_candidates(self, first_choices: list[int], untried_indices: set[int]) -> list[int]:
         """Return up to two shards. Random ones replace those of `first_choices` that are down."""
@@ -161,35 +147,67 @@ class OutputSpreader:
         is_second_better = _MIN_GAIN_FACTOR * second.duration_s + _MIN_GAIN_S < first.duration_s
         return second if is_second_better else first
 
-    async def _upload_blob(
-        self,
-        spec: TaskSpec,
-        digest: bytes,
-        data: bytes | memoryview,
-        shard_index: int,
-        replica_indices: list[int] | None,
-        timeout_s: float,
+    def _start_attempt(
+        self, upload: _Upload, shard_index: int, replica_indices: list[int] | None
+    ) -> None:
+        upload.untried_indices.remove(shard_index)
+        result_size = len(upload.data) * upload.spec.durable_task_count
+        hints = UploadHints(result_size, replica_indices, self.queue.small_uploads)
+        task = asyncio.create_task(self._save_on_shard(upload, shard_index, hints))
+        upload.attempts[task] = shard_index
+
+    async def _save_on_shard(
+        self, upload: _Upload, shard_index: int, hints: UploadHints
     ) -> SavedOutput:
-        blob_id = build_output_blob_id(spec.run_id, digest)
-        hints = UploadHints(len(data) * spec.durable_task_count, replica_indices)
+        run_id, client = upload.spec.run_id, self._blob_client
+        blob_id = build_output_blob_id(run_id, upload.digest)
         try:
-            receipts = await self._blob_client.upload_blobs(
-                shard_index, {blob_id: data}, timeout_s, hints=hints
+            receipts = await client.upload_blobs(
+                shard_index, {blob_id: upload.data}, upload.timeout_s, hints=hints
             )
-            if shard_index == get_shard_index(spec.run_id):
+            upload.release_slot()
+            if shard_index == get_shard_index(run_id):
                 return SavedOutput(None, receipts)
-            await self._pins.request_pin(build_pin_id(spec.run_id, digest, shard_index), receipts)
+            await self._pins.request_pin(build_pin_id(run_id, upload.digest, shard_index), receipts)
             return SavedOutput(shard_index, [])
         except BaseException:
-            abandon_upload = self._blob_client.abandon_upload
-            asyncio.get_running_loop().call_later(
-                _CLEANUP_DELAY_S, abandon_upload, shard_index, blob_id
-            )
+            loop = asyncio.get_running_loop()
+            loop.call_later(CLEANUP_DELAY_S, client.abandon_upload, shard_index, blob_id)
             raise
 
-    def _record_success(self, started_indices: list[int], shard_index: int) -> None:
-        for overtaken_index in started_indices[: started_indices.index(shard_index)]:
-            self._suspect_shard(overtaken_index)
+    async def _wait_for_attempts(self, upload: _Upload, expected_s: float) -> SavedOutput | None:
+        """Return None once all attempts have failed, or are late."""
+        start_time, attempts = time.monotonic(), upload.attempts
+        while attempts:
+            # If this worker's own link is the bottleneck, a second attempt only slows the first.
+            upload.peak_size = max(upload.peak_size, self.queue.active_size, len(upload.data))
+            duration_s = max(expected_s, upload.peak_size / self._upload_rate)
+            delay_s = MIN_HEDGE_DELAY_S + _HEDGE_DURATION_FACTOR * duration_s
+            if time.monotonic() > start_time + delay_s:
+                return None
+            done, _ = await asyncio.wait(
+                attempts, timeout=_HEDGE_POLL_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+            )
+            for task in done:
+                try:
+                    saved_output = task.result()
+                except CaravelError as error:
+                    upload.last_error = error
+                    self._suspect_shard(attempts.pop(task), str(error))
+                else:
+                    self._record_success(upload, attempts[task])
+                    return saved_output
+        return None
 
-    def _suspect_shard(self, shard_index: int) -> None:
-        self._suspected_until[shard_index] = time.monotonic() + SUSPICION_DURATION_S
+    def _record_success(self, upload: _Upload, shard_index: int) -> None:
+        rate = upload.peak_size / (time.monotonic() - upload.start_time)
+        self._upload_rate += _RATE_SMOOTHING * (rate - self._upload_rate)
+        started_indices = list(upload.attempts.values())
+        for overtaken_index in started_indices[: started_indices.index(shard_index)]:
+            self._suspect_shard(overtaken_index, f"a later upload to {shard_index=} finished first")
+
+    def _suspect_shard(self, shard_index: int, reason: str) -> None:
+        now = time.monotonic()
+        if self._suspected_until.get(shard_index, 0.0) <= now:
+            logger.warning("large results avoid shard_index=%d for now: %s", shard_index, reason)
+        self._suspected_until[shard_index] = now + _SUSPICION_DURATION_S

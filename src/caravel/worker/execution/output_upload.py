@@ -1,5 +1,7 @@
 """Makes a run output or a checkpoint durable before its commit."""
 
+import contextlib
+
 from caravel.protocol.identifiers import (
     build_output_blob_id,
     get_shard_index,
@@ -7,7 +9,7 @@ from caravel.protocol.identifiers import (
 from caravel.protocol.tasks import TaskOutput, TaskSpec
 from caravel.store_client.blobs.client import BlobClient
 from caravel.worker.data.local_store import LocalStore
-from caravel.worker.execution.output_spreading import OutputSpreader
+from caravel.worker.execution.output_spreading import MIN_SPREAD_RESULT_SIZE, OutputSpreader
 from caravel.worker.execution.returned_graphs import select_new_blobs
 
 
@@ -52,14 +54,19 @@ class OutputUploader:
     async def _upload_data(
         self, spec: TaskSpec, output: TaskOutput, data: bytes | memoryview, timeout_s: float
     ) -> None:
+        spreader = self._spreader
         if output.returned_graph is not None:
             blobs = select_new_blobs(spec, data)
-        elif self._spreader is not None and self._spreader.should_spread(spec, output.size):
-            saved_output = await self._spreader.save_output(spec, output.digest, data, timeout_s)
+        elif spreader is not None and spreader.should_spread(spec, output.size):
+            saved_output = await spreader.save_output(spec, output.digest, data, timeout_s)
             output.blob_shard_index, output.receipts = saved_output
             return
         else:
             blobs = {build_output_blob_id(spec.run_id, output.digest): data}
-        output.receipts = await self._blob_client.upload_blobs(
-            get_shard_index(spec.run_id), blobs, timeout_s, waits_for_queue=True
-        )
+        with contextlib.ExitStack() as stack:
+            result_size = output.size * spec.durable_task_count
+            if spreader is not None and 0 < result_size < MIN_SPREAD_RESULT_SIZE:
+                stack.enter_context(spreader.queue.track_small_upload())
+            output.receipts = await self._blob_client.upload_blobs(
+                get_shard_index(spec.run_id), blobs, timeout_s, waits_for_queue=True
+            )
