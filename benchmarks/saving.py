@@ -6,7 +6,6 @@ benchmarks/isolated python -m benchmarks.saving --link-mbit 1440
 import argparse
 import contextlib
 import json
-import operator
 import os
 import threading
 import time
@@ -23,21 +22,28 @@ SEED_SIZE = 16
 SMALL_RUN_INTERVAL_S = 0.4
 EMPTY_RUN_INTERVAL_S = 0.01
 
-repeat_bytes = caravel.task(operator.mul)
+
+@caravel.task
+def repeat_bytes(seed: bytes, repeat_count: int, duration_s: float) -> bytes:
+    time.sleep(duration_s)
+    return seed * repeat_count
 
 
 class RunTimer:
-    """Times runs whose tasks only allocate their outputs."""
+    """Times runs whose tasks only sleep and allocate their outputs."""
 
     def __init__(self, client: caravel.Client) -> None:
+        self.map_saving_times_s: list[float] = []  # From a map's last function to its last commit.
         self._client = client
         self._unchecked_runs: list[tuple[caravel.Run, list[bytes], int]] = []
 
-    def time_run(self, output_mb: float, output_count: int = 1) -> float:
+    def time_run(self, output_mb: float, output_count: int = 1, duration_s: float = 0.0) -> float:
         seeds = [os.urandom(SEED_SIZE) for _ in range(output_count)]
         repeat_count = int(output_mb * 1e6) // SEED_SIZE
         start_time = time.monotonic()
-        run = self._client.submit([repeat_bytes.bind(seed, repeat_count) for seed in seeds])
+        run = self._client.submit(
+            [repeat_bytes.bind(seed, repeat_count, duration_s) for seed in seeds]
+        )
         run.wait()
         self._unchecked_runs.append((run, seeds, repeat_count))
         return time.monotonic() - start_time
@@ -59,6 +65,9 @@ class RunTimer:
             for seed, output in zip(seeds, outputs, strict=True):
                 if output != seed * repeat_count:
                     raise AssertionError(f"run_id={run.id} has a wrong result")
+            if len(tasks := run.list_tasks()) > 1:
+                finished_at = max(task.finished_at for task in tasks)
+                self.map_saving_times_s.append(max(x.committed_at for x in tasks) - finished_at)
             run.delete()
         return max(read_times_s)
 
@@ -81,7 +90,8 @@ def measure_saving(timer: RunTimer, options: argparse.Namespace) -> dict[str, li
         small_runs = pool.submit(timer.time_runs, options.small_mb, SMALL_RUN_INTERVAL_S, stop)
         empty_runs = pool.submit(timer.time_runs, 0, EMPTY_RUN_INTERVAL_S, stop)
         maps = [
-            pool.submit(timer.time_run, options.tile_mb, options.tiles) for _ in range(options.maps)
+            pool.submit(timer.time_run, options.tile_mb, options.tiles, options.tile_s)
+            for _ in range(options.maps)
         ]
         try:
             samples["map_s"] = [future.result() for future in maps]
@@ -89,7 +99,8 @@ def measure_saving(timer: RunTimer, options: argparse.Namespace) -> dict[str, li
         finally:
             stop.set()
     samples |= {"small_run_s": small_runs.result(), "empty_run_s": empty_runs.result()}
-    return samples | {"map_read_s": [timer.check_results()]}
+    samples["map_read_s"] = [timer.check_results()]
+    return samples | {"map_saving_s": timer.map_saving_times_s[-options.maps :]}
 
 
 def main() -> None:
@@ -98,6 +109,7 @@ def main() -> None:
     parser.add_argument("--maps", type=int, default=1, help="submitted at once")
     parser.add_argument("--tiles", type=int, default=400, help="per map")
     parser.add_argument("--tile-mb", type=float, default=2.5)
+    parser.add_argument("--tile-s", type=float, default=0.0, help="the duration of its function")
     parser.add_argument("--small-mb", type=float, default=13, help="the mix's median run output")
     parser.add_argument("--large-mb", type=float, default=60)
     parser.add_argument("--repeats", type=int, default=3, help="after one warm-up")

@@ -310,6 +310,7 @@ class BlobClient:
         self._streaming_size += size
         upload = MajorityUpload(links, parts, retry_upload)
         key = next(iter(parts[0])) if isinstance(parts[0], dict) else parts[0].blob_id
+        upload.expected_s = hints.expected_s
         upload.previous_lag = self._lags.pop(key, None)
         try:
             return await upload.collect_receipts(is_relayed)

@@ -42,6 +42,7 @@ class MajorityUpload:
 
     def __init__(self, links: dict[int, BlobLink], parts: list[UploadPart], retry: Retrier) -> None:
         self.previous_lag: Lag | None = None  # Of an earlier upload of the same blobs.
+        self.expected_s = 0.0  # See `UploadHints`.
         self.lag: Lag | None = None  # Set if the receipts may be stale.
         self._links = links
         self._parts = parts
@@ -115,7 +116,7 @@ class MajorityUpload:
         return await self._send_directly(index)
 
     async def _send_as_hedge(self, index: int) -> BlobReceipt | None:
-        delay_s = HEDGE_DELAY_S + self._streamed_size / _MIN_EXPECTED_RATE
+        delay_s = HEDGE_DELAY_S + max(self._streamed_size / _MIN_EXPECTED_RATE, self.expected_s)
         # While the upload advances, the writer's own link may be its bottleneck.
         while not self._is_direct.is_set():
             idle_s = time.monotonic() - max(source.last_read_time for source in self._sources)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from caravel.protocol import blob_messages as messages
@@ -28,7 +28,8 @@ MAX_PAUSE_S = 0.5
 
 class UploadHints(NamedTuple):
     result_size: int = 0  # See `UploadBlob`.
-    replica_indices: list[int] | None = None  # The order in which to prefer the replicas' disks.
+    replica_indices: Sequence[int] = ()  # The order in which to prefer the replicas' disks.
+    expected_s: float = 0.0  # Given the replicas' backlogs and the writer's other uploads.
     # While this has items, the upload pauses for them, up to `MAX_PAUSE_S` in total.
     urgent_uploads: Collection[asyncio.Future[None]] = ()
 

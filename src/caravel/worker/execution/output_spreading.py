@@ -113,13 +113,13 @@ class OutputSpreader:
         for first_choices in (list_first_choices(upload.spec, len(self._shards)), []):
             candidates = self._select_candidates(first_choices, upload.untried_indices)
             if backlog := await self._choose_shard(candidates, len(upload.data)):
-                self._start_attempt(upload, backlog.shard_index, backlog.replica_indices)
+                self._start_attempt(upload, backlog)
                 if saved_output := await self._wait_for_attempts(upload, backlog.duration_s):
                     return saved_output
             else:
                 upload.untried_indices -= set(candidates) - {own_index}
         if own_index in upload.untried_indices:
-            self._start_attempt(upload, own_index, None)
+            self._start_attempt(upload, ShardBacklog(own_index, 0.0, []))
         if saved_output := await self._wait_for_attempts(upload, 0.0):
             return saved_output
         upload.release_slot()  # The outputs of other runs may be able to use other shards.
@@ -147,12 +147,17 @@ class OutputSpreader:
         is_second_better = _MIN_GAIN_FACTOR * second.duration_s + _MIN_GAIN_S < first.duration_s
         return second if is_second_better else first
 
-    def _start_attempt(
-        self, upload: _Upload, shard_index: int, replica_indices: list[int] | None
-    ) -> None:
+    def _estimate_duration_s(self, upload: _Upload, backlog_s: float) -> float:
+        """If this worker's own link is the bottleneck, a second attempt only slows the first."""
+        upload.peak_size = max(upload.peak_size, self.queue.active_size, len(upload.data))
+        return max(backlog_s, upload.peak_size / self._upload_rate)
+
+    def _start_attempt(self, upload: _Upload, backlog: ShardBacklog) -> None:
+        shard_index, backlog_s, replica_indices = backlog
         upload.untried_indices.remove(shard_index)
         result_size = len(upload.data) * upload.spec.durable_task_count
-        hints = UploadHints(result_size, replica_indices, self.queue.small_uploads)
+        expected_s = self._estimate_duration_s(upload, backlog_s)
+        hints = UploadHints(result_size, replica_indices, expected_s, self.queue.small_uploads)
         task = asyncio.create_task(self._save_on_shard(upload, shard_index, hints))
         upload.attempts[task] = shard_index
 
@@ -175,13 +180,11 @@ class OutputSpreader:
             loop.call_later(CLEANUP_DELAY_S, client.abandon_upload, shard_index, blob_id)
             raise
 
-    async def _wait_for_attempts(self, upload: _Upload, expected_s: float) -> SavedOutput | None:
+    async def _wait_for_attempts(self, upload: _Upload, backlog_s: float) -> SavedOutput | None:
         """Return None once all attempts have failed, or are late."""
         start_time, attempts = time.monotonic(), upload.attempts
         while attempts:
-            # If this worker's own link is the bottleneck, a second attempt only slows the first.
-            upload.peak_size = max(upload.peak_size, self.queue.active_size, len(upload.data))
-            duration_s = max(expected_s, upload.peak_size / self._upload_rate)
+            duration_s = self._estimate_duration_s(upload, backlog_s)
             delay_s = MIN_HEDGE_DELAY_S + _HEDGE_DURATION_FACTOR * duration_s
             if time.monotonic() > start_time + delay_s:
                 return None
