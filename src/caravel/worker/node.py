@@ -36,6 +36,7 @@ from caravel.transport.addresses import join_address
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics
 from caravel.worker.cpu_type import compute_cpu_type
+from caravel.worker.execution.output_spreading import OutputSpreader
 from caravel.worker.execution.task_runner import TaskRunner
 from caravel.worker.network import WorkerNetwork
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
@@ -65,7 +66,12 @@ class WorkerNode:
         self._loop = asyncio.get_running_loop()
         self._network = WorkerNetwork(worker_id, config, settings)
         blob_client = BlobClient(self._network.shards, config.credentials)
-        self._runner = TaskRunner(settings, worker_id, config.credentials, listener, blob_client)
+        spreader = None
+        if config.object_storage is None:  # Uploads to a bucket do not use the replicas' links.
+            spreader = OutputSpreader(self._network.shards, blob_client, self._network.pins)
+        self._runner = TaskRunner(
+            settings, worker_id, config.credentials, listener, blob_client, spreader
+        )
         self._scheduler = Scheduler(
             worker_id, settings.slots, settings.memory_limit, self._network, self._runner
         )
