@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.faults.harness.graphs import build_chain, build_fork_join
+from tests.faults.harness.graphs import build_chain, build_fan_in, build_fork_join
 from tests.faults.harness.time_bound import DEFAULT_MARGIN_S
 from tests.simulation.system_scenario import patch_global_state
 from tests.simulation.test_fair_sharing import start_fault_free_system, submit_run
@@ -90,3 +90,35 @@ def test_consecutive_pauses_of_5_s_are_detected(pause_count):
             worker.process.pause(5)
             system.clock.run_for(5)
     assert leader.application.gateway.suspicion_count == pause_count
+
+
+def test_holder_that_answers_no_probe_is_released_also_among_many_shards():
+    system = start_fault_free_system(0)
+    with patch_global_state(system, 0):
+        system.clock.run_for(5)
+        (leader,) = system.shard.get_leaders()
+        leader.application.gateway._get_shards = lambda: [[]] * 48
+        get_record = submit_run(system, build_fan_in(16), 0.5, "user", durations_s={0: 60})
+        system.clock.run_for(3)
+        owner_id = get_record().assignments[0].owner
+        holder_id = min({item.holder for item in get_record().outputs if item} - {owner_id})
+        for worker_id in owner_id, holder_id:
+            system.workers[worker_id].process.pause(TIMEOUT_S)
+        assert system.clock.run_until(lambda: holder_id in get_record().released_holders, 6)
+
+
+def test_three_late_machines_exclude_all_silent_ones_from_placement():
+    system = start_fault_free_system(0)
+    for index in range(12):
+        system.start_worker(f"further-{index}:1")
+    with patch_global_state(system, 0):
+        system.clock.run_for(5)
+        get_record = submit_run(system, [[]] * 16, 60, "user")
+        system.clock.run_for(1)
+        owner_ids = sorted({item.owner for item in get_record().assignments.values()})
+        idle_ids = sorted(system.workers.keys() - owner_ids)
+        for worker_id in owner_ids[:3] + idle_ids[2:]:
+            system.workers[worker_id].process.pause(TIMEOUT_S)
+        system.clock.run_for(MAX_DELAY_S)
+        new_owner_ids = {item.owner for item in get_record().assignments.values()}
+        assert new_owner_ids <= {*owner_ids[3:], *idle_ids[:2]}

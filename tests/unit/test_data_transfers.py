@@ -362,6 +362,17 @@ async def test_holder_replaces_relays_that_lost_their_copy(tmp_path):
 
 
 @run_in_event_loop
+async def test_holder_names_no_relay_that_its_shard_has_lost(tmp_path):
+    async with start_nodes(tmp_path, MIN_DIRECT_READER_COUNT + 2) as (holder, reader, *relays):
+        reference = await holder.add_output(0, MIB)
+        for relay in relays:
+            await relay.fetch_and_verify([reference])
+        holder.plane.fetcher.sources.suspect_sources([relay.worker_id for relay in relays])
+        await reader.fetch_and_verify([reference])
+        assert not reader.counters.redirects
+
+
+@run_in_event_loop
 async def test_trees_of_two_holders_form_no_relay_cycle(tmp_path, caplog):
     caplog.set_level("INFO", sender.__name__)
     async with start_nodes(tmp_path, 5) as (old_holder, new_holder, *readers):

@@ -214,7 +214,7 @@ class RestorePlanner:
         sessions = self._sessions
         survey.unanswered_ids.intersection_update(sessions)
         for worker_id in survey.unanswered_ids:  # Samples omit it until it sends something.
-            sessions[worker_id].is_probed = True
+            sessions[worker_id].mark_probed()
         worker_ids = filter(sessions.__contains__, survey.fingerprints)
         survey.fingerprints = {
             worker_id: survey.fingerprints[worker_id]

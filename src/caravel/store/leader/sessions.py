@@ -23,6 +23,9 @@ logger = logging.getLogger(__name__)
 # A worker with tasks sends something more often, so samples leave it out after this silence.
 MAX_SAMPLED_SILENCE_TICK_COUNT = 13
 MIN_PROBED_SILENCE_TICK_COUNT = 3
+# If this many hosts are late within the interval, others are probably lost too, so all are probed.
+MIN_CORRELATED_HOST_COUNT = 3
+CORRELATION_INTERVAL_S = 3.0
 
 
 def get_minor_version(python_version: str) -> str:
@@ -43,7 +46,8 @@ class WorkerSession:
     overdue_tick_count: int = 0  # At the last check: the part of it in which a message was due.
     is_available: bool = True  # Connected, and not draining.
     is_suspected: bool = False  # The leader closed the connection, because the worker was silent.
-    is_probed: bool = False  # It has not answered a `RequestHeartbeat`.
+    is_probed: bool = False  # It has not answered a `RequestHeartbeat` or a `ListOutputs`.
+    unprobed_tick_count: int = 0  # Its silence at that request.
     local_failure_count: int = 0  # See `WorkerInfo`.
     local_failure_text: str | None = None
     speed: WorkerSpeed | None = None  # Likewise.
@@ -62,6 +66,10 @@ class WorkerSession:
                 self.registration.worker_id,
                 self.local_failure_count,
             )
+
+    def mark_probed(self) -> None:
+        if not self.is_probed:
+            self.is_probed, self.unprobed_tick_count = True, self.silent_tick_count
 
     def is_idle(self) -> bool:
         return self.load.is_idle()
@@ -205,6 +213,8 @@ class WorkerRegistry:
             lambda: defaultdict(WorkerGroup)
         )
         self.python_versions: Counter[str] = Counter()
+        self._late_times: dict[str, float] = {}  # By host.
+        self._next_full_probe_time = 0.0
         self.previous_worker_count = 0  # Of the previous leader, until its workers have returned.
 
     def find_group(self, pool: str, plan: Plan) -> WorkerGroup:
@@ -216,12 +226,27 @@ class WorkerRegistry:
 
     def probe_hosts(self, worker_ids: Iterable[WorkerId]) -> None:
         """Probe the quiet workers on the hosts of `worker_ids`. An idle one owes no message."""
-        if hosts := set(map(get_worker_host, worker_ids)):
-            for worker_id, session in self.sessions.items():
-                is_quiet = session.silent_tick_count >= MIN_PROBED_SILENCE_TICK_COUNT
-                if is_quiet and not session.is_probed and get_worker_host(worker_id) in hosts:
-                    session.is_probed = True
-                    session.connection.send(RequestHeartbeat())
+        if not (hosts := set(map(get_worker_host, worker_ids))):
+            return
+        is_correlated = self._record_late_hosts(hosts)
+        for worker_id, session in self.sessions.items():
+            if (
+                session.silent_tick_count >= MIN_PROBED_SILENCE_TICK_COUNT
+                and not session.is_probed
+                and (is_correlated or get_worker_host(worker_id) in hosts)
+            ):
+                session.mark_probed()
+                session.connection.send(RequestHeartbeat())
+
+    def _record_late_hosts(self, hosts: set[str]) -> bool:
+        """Return whether all hosts are due for a probe."""
+        now = time.monotonic()
+        times = {x: at for x, at in self._late_times.items() if now < at + CORRELATION_INTERVAL_S}
+        self._late_times = times | dict.fromkeys(hosts, now)
+        if len(self._late_times) < MIN_CORRELATED_HOST_COUNT or now < self._next_full_probe_time:
+            return False
+        self._next_full_probe_time = now + CORRELATION_INTERVAL_S
+        return True
 
     def count_pool_slots(self, record: RunRecord) -> int:
         slot_count = self.find_group(record.header.pool, record.plan).slot_count

@@ -420,8 +420,10 @@ class WorkerGateway:
             return tick_count - session.taskless_tick_count
         session.taskless_tick_count = tick_count
         if any(run.ownership.is_participant(worker_id) for run in runs):
-            # A worker that only holds outputs polls the shards in turn.
-            return tick_count // max(math.ceil(len(self._shards) / POLLED_SHARD_COUNT), 1)
+            # A worker that only holds outputs polls the shards in turn, but must answer a probe.
+            turn_count = max(math.ceil(len(self._shards) / POLLED_SHARD_COUNT), 1)
+            probed_tick_count = tick_count - session.unprobed_tick_count if session.is_probed else 0
+            return max(tick_count // turn_count, probed_tick_count)
         return 0
 
     def _release_absent_workers(self) -> None:

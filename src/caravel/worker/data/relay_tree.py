@@ -67,6 +67,9 @@ class RelayTree:
             self._available_parents += [reader] * self._arity
         return parent
 
+    def mark_failed(self, relay: WorkerId) -> None:
+        self._failed_relays.add(relay)
+
     def get_depth(self, reader: WorkerId) -> int:
         return self._depths[reader]
 

@@ -160,7 +160,7 @@ class Sender:
             if wire.is_bulk_size(size) and not request.depth:
                 trees = self.relay_trees.setdefault(key[0], {})
                 tree = trees.get(key) or trees.setdefault(key, RelayTree(self._compute_arity(size)))
-                relay = tree.select_relay(reader.worker_id, request.failed_relays)
+                relay = self._select_relay(tree, reader.worker_id, request.failed_relays)
                 if size >= MIN_SPLIT_OBJECT_SIZE and (
                     worker_ids := tree.select_second_sources(reader.worker_id)
                 ):
@@ -192,6 +192,16 @@ class Sender:
             request.depth,
         )
         self._schedule_transfer(transfer)
+
+    def _select_relay(
+        self, tree: RelayTree, reader_id: WorkerId, failed_relays: list[WorkerId]
+    ) -> WorkerId | None:
+        """A reader that is new to the run has not been told which relays the shard has lost."""
+        while relay := tree.select_relay(reader_id, failed_relays):
+            if not self._fetcher.sources.is_suspected(relay):
+                break
+            tree.mark_failed(relay)
+        return relay
 
     def _watch_object(self, reader: Reader, request: wire.WatchObject) -> None:
         if self._store.get_object(request.key):
