@@ -13,6 +13,8 @@ import types
 
 from _support import IS_CONTROL, describe_outcome, exit_with_verdict, run_task, start_value_client
 
+MAX_SCENE_COUNT = 8000
+
 
 class Scene:
     def __init__(self, index):
@@ -26,6 +28,9 @@ def has_scenes(view):
 def add_scenes(scenes, stop_event):
     while not IS_CONTROL and not stop_event.wait(0.002):
         scenes[len(scenes)] = Scene(len(scenes))
+        if len(scenes) == MAX_SCENE_COUNT:  # Otherwise each slow bind would slow the next further.
+            for _ in range(100):
+                scenes.popitem()
 
 
 scenes = {index: Scene(index) for index in range(3000)}
