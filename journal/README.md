@@ -60,7 +60,8 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [largest-runs](largest-runs.md): Runs near the task limit.
 - [store-history](store-history.md): Finished runs in SQLite.
 - [log-replay](log-replay.md): Replay under changed limits.
-- [saving-outputs](saving-outputs.md): Uploads that do not delay commits.
+- [results-across-shards](results-across-shards.md): Saving a large result on all shards, and the pins that keep it.
+- [saving-outputs](saving-outputs.md): Uploads that do not delay commits. *Partly superseded* by results-across-shards.
 - [durable-blobs](durable-blobs.md): Saving and collecting blobs. *Partly superseded* by saving-outputs.
 - [leader-balance](leader-balance.md): Spreading leaders over machines.
 
