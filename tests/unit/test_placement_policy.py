@@ -87,7 +87,7 @@ def test_join_goes_to_the_worker_with_most_of_its_bytes(collector, expected_coun
 
 @pytest.mark.parametrize(
     ("joined_size", "queued_s", "expected_counts"),
-    [(0, 0.25, [1, 0]), (0, 0.27, [0, 1]), (40e6, 0.45, [1, 0]), (40e6, 0.47, [0, 1])],
+    [(0, 0.25, [1, 0]), (0, 0.27, [0, 1]), (40e6, 0.89, [1, 0]), (40e6, 0.91, [0, 1])],
 )
 def test_task_leaves_its_home_only_for_more_than_its_transfers_cost(
     joined_size, queued_s, expected_counts

@@ -61,6 +61,7 @@ class GroupHint(FrozenRecord, frozen=True):
     # The group's tasks without an input from the group, if this is one of them. Otherwise 0.
     first_task_count: int = 0
     collected_size: int = 0  # Of the inputs that `home` has been told to fetch.
+    saved_size: float = 0.0  # Of the output that its chain uploads to the store.
 
 
 class TaskProfile(Record):

@@ -252,12 +252,15 @@ class OutputsConsumed(Message):
 
 
 class JoinInputsCommitted(Message):
-    """Waiting joins whose home is the recipient, such as `join_index`, read `outputs`."""
+    """Waiting joins whose home is the recipient, such as `join_index`, read `outputs`.
+
+    With neither `outputs` nor `expected_size`, that join no longer reserves memory.
+    """
 
     summary: RunSummary
     join_index: int
     outputs: list[OutputReference]
-    reserved_size: int | None = None  # If set, the bytes to reserve for that join from now on.
+    expected_size: int = 0  # Of that join's uncommitted inputs on other workers.
 
 
 class JoinOpened(Message):
@@ -267,6 +270,7 @@ class JoinOpened(Message):
     task_index: int
     profile: TaskProfile  # Its inputs are the expected ones.
     loads: list[Load]
+    input_count: int
     recent_collectors: list[WorkerId]  # Of wide joins.
 
 

@@ -224,6 +224,13 @@ class WorkerRegistry:
             return max(groups.values(), key=lambda group: group.slot_count)
         return groups.get(version or "") or WorkerGroup()
 
+    def list_available_peers(
+        self, session: WorkerSession, worker_ids: list[WorkerId]
+    ) -> list[WorkerSession]:
+        """Return those of `worker_ids` that may take the tasks of `session`."""
+        peers = filter(None, map(self.sessions.get, dict.fromkeys(worker_ids)))
+        return [peer for peer in peers if peer.group is session.group and peer.is_available]
+
     def probe_hosts(self, worker_ids: Iterable[WorkerId]) -> None:
         """Probe the quiet workers on the hosts of `worker_ids`. An idle one owes no message."""
         if not (hosts := set(map(get_worker_host, worker_ids))):

@@ -40,8 +40,9 @@ from caravel.store.leader.deferred_writes import DeferredWrites, announce_lost_w
 from caravel.store.leader.delegations import DelegationRelay
 from caravel.store.leader.directed_offers import DirectedOffers
 from caravel.store.leader.heartbeat_replies import build_ownership, list_output_corrections
+from caravel.store.leader.hints.collectors import Outbox
 from caravel.store.leader.hints.run_hints import RunHints
-from caravel.store.leader.hints.shard_hints import Outbox, ShardHints
+from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.lineage_copies import LineageCopies
 from caravel.store.leader.log_budgets import LogBudgets
 from caravel.store.leader.offers import TaskOffers

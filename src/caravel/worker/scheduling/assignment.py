@@ -106,6 +106,8 @@ def _find_batch_end(
         return start + 1
     times_s, task_slot_count = candidate.slot_times_s, candidate.count_task_slots(profile)
     free_count = _count_free_slots(times_s, cost_model) // task_slot_count
+    if saved_size := profile.group.saved_size:  # Uploads share one link.
+        free_count = min(free_count, int(cost_model.move_s * cost_model.link_rate / saved_size))
     # Its share of the remaining tasks. Within that, a cut would only part a group.
     share_count = int(len(times_s) * tasks_per_slot / task_slot_count)
     batch_count = min(share_count // 2, len(times_s) * MAX_BATCH_TASKS_PER_SLOT // task_slot_count)

@@ -70,10 +70,11 @@ class InputRequests:
         if state.is_draining:
             return
         run = state.update_run(message.summary)
-        if message.reserved_size is not None:
-            state.collections.set_join(run.run_id, join_index, message.reserved_size)
         size = sum([output.size for output in message.outputs])
-        state.collections.record_inputs(run.run_id, join_index, size)
+        if size or message.expected_size:
+            state.collections.record_inputs(run.run_id, join_index, size, message.expected_size)
+        else:
+            state.collections.remove_join(run.run_id, join_index)
         self._prefetch_outputs(run, message.outputs)
 
     def _prefetch_outputs(self, run: LocalRun, outputs: list[OutputReference]) -> None:

@@ -14,6 +14,7 @@ MIN_REPORT_INTERVAL_S = 0.01
 MOVE_CHECK_INTERVAL_S = 0.05
 # A correction may go to every shard, so it waits this long per shard for a commit to carry it.
 CORRECTION_DELAY_PER_SHARD_S = 0.02
+MIN_ANNOUNCED_BACKLOG_S = 0.5
 
 
 def _measure_slots(state: WorkerState, now: float) -> list[tuple[float, float, float]]:
@@ -95,6 +96,7 @@ class LoadReporter:
         self,
         state: WorkerState,
         host: SchedulerHost,
+        get_link_rate: Callable[[], float],
         build_move_request: Callable[[Load, int], MoveRequest | None],
     ) -> None:
         self._build_move_request = build_move_request
@@ -102,12 +104,26 @@ class LoadReporter:
         self._move_requests: dict[int, tuple[float, float]] = {}
         self._state = state
         self._host = host
+        self._get_link_rate = get_link_rate
+        self._announced_backlog = 0.0, 0  # `link_idle_at` and `Load.expected_size`.
         self._report_times: dict[int, float] = {}  # By shard index, as is `_reported_counts`.
         self._reported_counts: dict[int, int] = {}
         self._has_timer = self._has_move_timer = False
 
     def send_load(self, shard_index: int) -> None:
         self._send_report(shard_index, self._build_report(shard_index))
+
+    def announce_link_backlog(self) -> None:
+        """Tell every shard of a long collection, or their joins would choose the same fast link."""
+        state, now = self._state, self._host.get_time()
+        idle_at, size = self._announced_backlog
+        growth_s = (state.collections.uncommitted_size - size) / self._get_link_rate()
+        if growth_s + max(state.link_idle_at, now) - max(idle_at, now) > MIN_ANNOUNCED_BACKLOG_S:
+            self._announced_backlog = state.link_idle_at, state.collections.uncommitted_size
+            for shard_index in self._reported_counts:
+                self.send_load(shard_index)
+        elif not state.collections.uncommitted_size:
+            self._announced_backlog = (state.link_idle_at if size else idle_at), 0
 
     def request_move(self, shard_index: int, urgency_key: float) -> None:
         """Ask for peers if tasks wait, unless a pending request is as urgent as `urgency_key`."""

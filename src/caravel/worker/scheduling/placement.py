@@ -97,7 +97,10 @@ class Placer:
         collector = min(
             [candidate for candidate in candidates if candidate and candidate.can_run(profile)],
             key=lambda candidate: candidate.estimate_collection_s(
-                profile, candidate.load.worker_id in message.recent_collectors, cost_model
+                profile,
+                message.input_count,
+                candidate.load.worker_id in message.recent_collectors,
+                cost_model,
             ),
             default=None,
         )
@@ -181,7 +184,7 @@ class Placer:
                         task.start_due_at = now + wait_s
                 wait_s = max(wait_s, _measure_overdue_s(tasks, now))
                 wait_s += load.estimate_slowness_cost_s(task_s)
-                if tasks := [task for task in tasks if not task.is_pinned]:
+                if tasks := [task for task in tasks if _is_movable(task)]:
                     cost_model = self._build_cost_model(run)
                     link_s = min(map(self._measure_move_size, tasks)) / cost_model.link_rate
                     wait_s -= link_s + 2 * cost_model.move_s
@@ -257,7 +260,7 @@ class Placer:
         last_tasks = itertools.islice(
             reversed(run.queued_tasks), surplus_count + EXTRA_MOVABLE_TASK_COUNT
         )
-        tasks = [task for task in last_tasks if not task.is_pinned]
+        tasks = [task for task in last_tasks if _is_movable(task)]
         tasks.sort(key=self._measure_move_size)
         # A group that has not started moves as a whole.
         group_indices = {x.spec.group_index for x in tasks[:surplus_count] if self._is_unbound(x)}
@@ -418,6 +421,11 @@ class Placer:
 def _measure_overdue_s(tasks: Iterable[LocalTask], now: float) -> float:
     """A task that is late by this time probably waits as long again, whatever the estimates say."""
     return max(now - min([task.start_due_at for task in tasks]), 0.0)
+
+
+def _is_movable(task: LocalTask) -> bool:
+    """Lost work that still fetches probably waits for the recomputation of its group here."""
+    return not (task.is_pinned or (task.spec.is_recovery and task.state is FETCHING))
 
 
 def _build_profile(run: LocalRun, spec: TaskSpec, home: WorkerId | None) -> TaskProfile:

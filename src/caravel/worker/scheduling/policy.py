@@ -7,7 +7,7 @@ from bisect import insort
 from collections.abc import Container, Sequence
 from typing import NamedTuple
 
-from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.protocol.limits import GIB, MAX_HEAP_OBJECT_SIZE, MIB
 from caravel.protocol.placement import (
     LINK_WEIGHT,
     Backlog,
@@ -26,10 +26,13 @@ MOVE_COST_FACTOR = 1.5
 START_DELAY_FACTOR = 3
 USUAL_START_DELAY_S = 0.02  # A machine with idle cores stays below it.
 MAX_PRICED_SLOT_COUNT = 16  # The later tasks of a group wait about as long on any worker.
+# A join's first inputs are often its smallest, so the choice of a collector assumes these sizes.
+MIN_JOIN_INPUT_SIZE = MIB
+MAX_ASSUMED_JOIN_SIZE = GIB
 # The arena of a recent collector has resident pages, which fill faster than fresh ones.
 RESIDENT_TRANSFER_SHARE = 0.75
 # A task that leaves its home costs this many transfers of the output that its chain returns.
-RETURN_WEIGHT = 5
+RETURN_WEIGHT = 16
 # A worker that is not slow measures a lower share of the usual rate only behind busy sources.
 MIN_LINK_RATE_SHARE = 0.4
 SPILL_BYTES_PER_S = 1e8
@@ -106,7 +109,7 @@ class Candidate:
         self.backlog = Backlog(urgency_key, 0, 0.0)  # Of `handles`.
         self.slot_times_s = estimate_slot_times(load, urgency_key, is_owner)
         self.missing_size = 0  # Of `input_indices`.
-        self.upload_s = 0.0  # To send one copy of the output of each fan-out in `handles`.
+        self.upload_s = 0.0  # To send the saved outputs of `handles`, and each fan-out's once.
 
     def can_hold(self, profile: TaskProfile) -> bool:
         load = self.load
@@ -160,7 +163,7 @@ class Candidate:
             cost_s += (missing_size if is_home else LINK_WEIGHT * charged_size) / rate
         if home and not is_home:
             cost_s += RETURN_WEIGHT * profile.group.joined_size / rate
-        if profile.is_fan_out:
+        if profile.is_fan_out or profile.group.saved_size:
             cost_s += self.upload_s
         if load.is_slow:
             cost_s += load.estimate_slowness_cost_s(_estimate_lane_s(profile))
@@ -170,15 +173,21 @@ class Candidate:
         return cost_s + self._estimate_spill_s(missing_size + profile.output_size)
 
     def estimate_collection_s(
-        self, profile: TaskProfile, is_recent_collector: bool, cost_model: CostModel
+        self,
+        profile: TaskProfile,
+        input_count: int,
+        is_recent_collector: bool,
+        cost_model: CostModel,
     ) -> float:
         """Return when it would have the inputs of a join, if they all existed now."""
-        size = sum([item.size for item in profile.inputs if self._lacks_input(item)])
+        size = missing_size = sum([x.size for x in profile.inputs if self._lacks_input(x)])
+        total_size = sum([item.size for item in profile.inputs])
+        size += max(min(input_count * MIN_JOIN_INPUT_SIZE, MAX_ASSUMED_JOIN_SIZE) - total_size, 0)
         rate = self.get_link_rate(cost_model.link_rate)
         transfer_s = size / rate * (RESIDENT_TRANSFER_SHARE if is_recent_collector else 1)
         cost_s = self.estimate_backlog_s(rate) + transfer_s
         cost_s += self.load.estimate_slowness_cost_s(_estimate_lane_s(profile))
-        return cost_s + self._estimate_spill_s(size + profile.output_size)
+        return cost_s + self._estimate_spill_s(missing_size + profile.output_size)
 
     def add_handles(
         self, handles: Sequence[TaskHandle], profile: TaskProfile, cost_model: CostModel
@@ -188,6 +197,7 @@ class Candidate:
         rate = self.get_link_rate(cost_model.link_rate)
         if profile.is_fan_out:  # An unknown `output_size` is 0, and must still justify a move.
             self.upload_s += max(profile.output_size / rate, 2 * cost_model.move_s)
+        self.upload_s += len(handles) * profile.group.saved_size / rate
         for item in profile.inputs:
             if self._lacks_input(item):
                 self.input_indices.add(item.task_index)

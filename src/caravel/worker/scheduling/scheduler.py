@@ -50,7 +50,9 @@ class Scheduler:
     ) -> None:
         state = self.state = WorkerState(worker_id, slot_count, memory_limit)
         self.placer = Placer(state, host, runner)
-        self._loads = LoadReporter(state, host, self.placer.build_move_request)
+        self._loads = LoadReporter(
+            state, host, runner.get_link_rate, self.placer.build_move_request
+        )
         self.send_load = self._loads.send_load
         commands = self._commands = CommandSender(host, self._loads)
         self.dispatcher = Dispatcher(state, host, runner, commands, self.placer, self._advance)
@@ -93,6 +95,7 @@ class Scheduler:
                 return
         elif type(message) is JoinInputsCommitted:
             self.dispatcher.inputs.handle_join_inputs(message)
+            self._loads.announce_link_backlog()
         elif type(message) is Ownership:
             self._heartbeats.handle_ownership(shard_index, message)
             if self.state.is_draining:

@@ -18,6 +18,7 @@ from caravel.store.runs.run import ActiveRun
 # A narrow join with fewer bytes fetches them sooner than it could move to a collector.
 MIN_COLLECTED_SIZE = 4 * MIB
 REOPEN_INTERVAL_S = 0.1  # A join without a collector is announced again after this time.
+MAX_SAMPLED_INPUT_COUNT = 1024  # So an announcement takes far less than that.
 MAX_OPENED_JOINS_PER_INPUT = 4
 
 # By collector: one of the joins that it collects, and the outputs to fetch, by task index.
@@ -102,15 +103,17 @@ class RunHomes:
         outputs = map(self._run.record.outputs.__getitem__, self._run.get_inputs(task_index))
         return [item for item in outputs if item and item.holder and item.holder != worker_id]
 
-    def summarize_expected_inputs(self, task_index: int) -> list[InputSummary]:
-        """Return the bytes of a waiting join's inputs that each worker holds or will produce."""
+    def summarize_expected_inputs(self, task_index: int, default_size: int) -> list[InputSummary]:
+        """Return the bytes of a waiting join's inputs that each worker holds or will produce.
+
+        An input whose function has never run counts `default_size`.
+        """
         sizes: Counter[WorkerId | None] = Counter()
-        outputs, input_indices = self._run.record.outputs, self._run.get_inputs(task_index)
-        # A function that has not run yet probably returns as much as the others.
-        default_size = max([item.size for index in input_indices if (item := outputs[index])])
-        for index in input_indices:
+        input_indices = self._run.get_inputs(task_index)
+        step = math.ceil(len(input_indices) / MAX_SAMPLED_INPUT_COUNT)
+        for index in input_indices[::step]:
             size = int(self._estimate_size(index)) or default_size
-            sizes[self._find_expected_worker(index)] += size
+            sizes[self._find_expected_worker(index)] += step * size
         return [InputSummary(-1, holder, size, 1) for holder, size in sizes.most_common()]
 
     def record_commit(self, task_index: int, worker_id: WorkerId) -> WorkerId | None:
@@ -122,7 +125,9 @@ class RunHomes:
             self._reopen_times.pop(task_index, None)
         return self.collectors.pop(task_index, None) if self.collectors else None
 
-    def route_output(self, output: OutputReference) -> tuple[Routes, list[int]]:
+    def route_output(
+        self, output: OutputReference, can_collect: Callable[[WorkerId], bool]
+    ) -> tuple[Routes, list[int]]:
         """Return the outputs that each collector should fetch now, and the joins that need one."""
         run, groups = self._run, self._groups
         routes: Routes = {}
@@ -136,7 +141,11 @@ class RunHomes:
             group_index = groups.group_indices[join_index]
             if local_count == input_count and group_index not in self._split_group_indices:
                 continue
-            home = self.find_home(join_index)
+            if (home := self.find_home(join_index)) and not can_collect(home):
+                self.collectors.pop(join_index, None)
+                if self._homes.get(group_index) == home:
+                    del self._homes[group_index]
+                home = None
             # The readers of a broadcast get their homes together, when they are ready.
             if home is None and len(successors) <= MAX_NARROW_DEGREE and not local_count:
                 is_wide = input_count > MAX_NARROW_DEGREE
@@ -148,6 +157,8 @@ class RunHomes:
                 continue
             if self.collectors.get(join_index) != home:
                 outputs = self.list_remote_inputs(join_index, home)
+                if input_count > MAX_NARROW_DEGREE:  # So that its inputs are listed only once.
+                    self.collectors[join_index] = home
             else:
                 outputs = [output] if output.holder != home else []
             for item in outputs:

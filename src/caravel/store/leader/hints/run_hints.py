@@ -7,7 +7,13 @@ from collections.abc import Callable, Iterator
 
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_PRIORITY
-from caravel.protocol.placement import GroupHint, RunSummary, TaskEstimate
+from caravel.protocol.placement import (
+    GroupHint,
+    InputSummary,
+    RunSummary,
+    TaskEstimate,
+    TaskProfile,
+)
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import MemoryNeed
 from caravel.store.leader.hints.groups import RunGroups
@@ -128,7 +134,8 @@ class RunHints:
 
     def build_group_hint(self, task_index: int, home: WorkerId | None) -> GroupHint:
         groups, homes = self.groups, self.homes
-        joined_index, first_task_count = groups.joined_indices[task_index], 0
+        end_index, first_task_count = groups.chain_ends[task_index], 0
+        end_size = self.estimate_output_size(end_index)
         if not groups.local_input_counts[task_index]:
             first_task_count = groups.first_task_counts[groups.group_indices[task_index]]
         # The later tasks' functions have mostly not run, so the run's mean stands for them.
@@ -136,9 +143,26 @@ class RunHints:
         return GroupHint(
             home,
             groups.later_counts[task_index] * mean_duration_s,
-            self.estimate_output_size(joined_index) if joined_index >= 0 else 0.0,
+            end_size if groups.later_counts[end_index] else 0.0,
             first_task_count,
             homes.measure_collected_size(task_index) if task_index in homes.collectors else 0,
+            end_size if end_index in self.run.graph.durable_indices else 0.0,
+        )
+
+    def build_profile(
+        self, task_index: int, inputs: list[InputSummary], group: GroupHint
+    ) -> TaskProfile:
+        template = self.run.get_template(task_index)
+        estimate = self.estimates[self.run.get_template_index(task_index)]
+        return TaskProfile(
+            estimate.duration_s,
+            estimate.output_size,
+            inputs,
+            template.cpu_count,
+            template.memory_size,
+            self.run.list_excluded_workers(task_index),
+            group,
+            is_restore=self.run.record.outputs[task_index] is not None,
         )
 
     def record_commit(self, task_index: int, duration_s: float, output_size: int) -> TaskEstimate:

@@ -1,15 +1,12 @@
 """Adds estimates, queue order and samples of loads to the messages of the run state machine."""
 
 import functools
-from collections import deque
 
 from xxhash import xxh3_64_intdigest
 
 from caravel.protocol import limits
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.placement import (
-    GroupHint,
-    InputSummary,
     Load,
     TaskEstimate,
     TaskHandle,
@@ -22,13 +19,11 @@ from caravel.protocol.worker_messages import (
     CollectInputs,
     CommandResult,
     Delegate,
-    JoinInputsCommitted,
-    JoinOpened,
     LateStart,
     Offer,
     PreparedPeers,
-    StoreToWorker,
 )
+from caravel.store.leader.hints.collectors import CollectorNotices, Outbox
 from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.urgency import UserBacklogs
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
@@ -40,10 +35,6 @@ INITIAL_ESTIMATE = TaskEstimate(duration_s=0.3)
 
 MIN_FAN_OUT_READER_COUNT = 32
 MAX_SPREAD_TASKS_PER_WORKER = 4  # A larger offer reaches most workers anyway.
-MAX_RECENT_COLLECTOR_COUNT = 2
-COLLECTOR_SAMPLE_SIZE = 8
-
-Outbox = list[tuple[WorkerId, StoreToWorker]]
 
 
 class ShardHints:
@@ -53,8 +44,7 @@ class ShardHints:
         self._registry = registry
         self._runs: dict[RunId, RunHints] = {}
         self._priors: dict[BlobId, TaskEstimate] = {}  # By function, with one sample per run.
-        # Of the wide joins of the latest finished runs, unless they have become collectors again.
-        self._recent_collectors: deque[WorkerId] = deque(maxlen=MAX_RECENT_COLLECTOR_COUNT)
+        self._collectors = CollectorNotices(registry)
 
     def get_run_hints(self, run_id: RunId) -> RunHints | None:
         """Return None for a finished run."""
@@ -76,7 +66,7 @@ class ShardHints:
     def remove_run(self, run_id: RunId) -> None:
         if hints := self._runs.pop(run_id, None):
             header = hints.run.record.header
-            self._recent_collectors.extend(hints.homes.wide_collectors)
+            self._collectors.record_finished_run(hints)
             work_s = hints.finished_work_s + get_uncommitted_slot_s(hints.run.record)
             usage_s = work_s / self._registry.count_pool_slots(hints.run.record)
             self.backlogs.remove_run(header.user, header.pool, hints.work_s, usage_s)
@@ -97,45 +87,11 @@ class ShardHints:
             template = hints.run.get_template(task_index)
             prior = self._priors.setdefault(template.function_blob_id, TaskEstimate())
             prior.add_sample(commit.duration_s, output.size)
-        collector = hints.homes.record_commit(task_index, commit.worker_id)
-        if collector and collector != commit.worker_id:
-            outbox.append((collector, JoinInputsCommitted(hints.get_summary(), task_index, [], 0)))
-        if output.holder and not hints.is_chained[task_index]:
-            routes, opened_indices = hints.homes.route_output(output)
-            for home, (join_index, outputs) in routes.items():
-                message = JoinInputsCommitted(hints.get_summary(), join_index, [*outputs.values()])
-                outbox.append((home, message))
-            if opened_indices and (session := self._registry.sessions.get(commit.worker_id)):
-                for join_index in opened_indices:
-                    outbox.append((commit.worker_id, self._open_join(hints, join_index, session)))
-
-    def _open_join(self, hints: RunHints, join_index: int, session: WorkerSession) -> JoinOpened:
-        inputs = hints.homes.summarize_expected_inputs(join_index)
-        profile = _build_profile(
-            hints, join_index, inputs, hints.build_group_hint(join_index, None)
-        )
-        is_wide = hints.run.graph.count_inputs(join_index) > limits.MAX_NARROW_DEGREE
-        recent_ids = list(self._recent_collectors) if is_wide else []
-        peer_ids = recent_ids + [item.holder for item in inputs if item.holder]
-        peers = self._list_holders(session, peer_ids)
-        peers += session.group.sample_fast_sessions(COLLECTOR_SAMPLE_SIZE)
-        loads = session.list_peer_loads(peers)
-        return JoinOpened(hints.get_summary(), join_index, profile, loads, recent_ids)
+        self._collectors.announce_commit(hints, output, commit.worker_id, outbox)
 
     def record_collector(self, message: CollectInputs) -> Outbox:
-        """Record a worker's choice, and tell the collector about the inputs that exist."""
-        hints, join_index = self.get_run_hints(message.run_id), message.task_index
-        session = self._registry.sessions.get(collector := message.collector)
-        if not (hints and session and hints.homes.accept_collector(join_index, collector)):
-            return []
-        if hints.run.graph.count_inputs(join_index) > limits.MAX_NARROW_DEGREE:
-            hints.homes.wide_collectors[collector] = None
-            if collector in self._recent_collectors:
-                self._recent_collectors.remove(collector)
-        session.load.expected_size += message.size
-        outputs = hints.homes.list_remote_inputs(join_index, collector)
-        notice = JoinInputsCommitted(hints.get_summary(), join_index, outputs, message.size)
-        return [(collector, notice)]
+        hints = self.get_run_hints(message.run_id)
+        return self._collectors.record_choice(hints, message) if hints else []
 
     def record_homes(self, message: Delegate) -> None:
         if hints := self.get_run_hints(message.run_id):
@@ -191,7 +147,7 @@ class ShardHints:
             peers = self._sample_peers(session, 0, peer_ids, templates)
             result.loads = _list_loads(session, peers, specs[0].template)
         elif peer_ids:
-            peers = self._list_holders(session, peer_ids)
+            peers = self._registry.list_available_peers(session, peer_ids)
             if not session.load.has_spare_slots(len(specs)):
                 peers += session.group.list_spare_sessions(len(specs) + 1)
             result.loads = session.list_peer_loads(peers)
@@ -228,7 +184,7 @@ class ShardHints:
             profile_index = handle.profile_index = profile_indices.setdefault(key, len(profiles))
             if profile_index == len(profiles):
                 inputs = summarize_inputs(filter(None, map(outputs.__getitem__, input_indices)))
-                profile = _build_profile(hints, index, inputs, group)
+                profile = hints.build_profile(index, inputs, group)
                 profile.has_connected_holder, profile.is_fan_out = bool(is_connected), is_fan_out
                 profiles.append(profile)
         peer_ids = [item.holder for profile in profiles for item in profile.inputs if item.holder]
@@ -264,39 +220,15 @@ class ShardHints:
         """Return random workers, those of `holder_ids`, and some that meet each need."""
         peers = session.group.list_spare_sessions(limits.LOAD_SAMPLE_SIZE)
         peers += session.group.sample_fast_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
-        peers += self._list_holders(session, holder_ids)
+        peers += self._registry.list_available_peers(session, holder_ids)
         for need in sorted({(item.cpu_count, item.memory_size) for item in needs}):
             peers += session.group.sample_capable_sessions(
                 limits.LOAD_SAMPLE_SIZE + task_count, *need
             )
         return peers
 
-    def _list_holders(
-        self, session: WorkerSession, worker_ids: list[WorkerId]
-    ) -> list[WorkerSession]:
-        holders = filter(None, map(self._registry.sessions.get, dict.fromkeys(worker_ids)))
-        return [item for item in holders if item.group is session.group and item.is_available]
-
     def _get_prior(self, template: TaskTemplate) -> TaskEstimate:
         return self._priors.get(template.function_blob_id, INITIAL_ESTIMATE)
-
-
-def _build_profile(
-    hints: RunHints, task_index: int, inputs: list[InputSummary], group: GroupHint
-) -> TaskProfile:
-    run = hints.run
-    template = run.get_template(task_index)
-    estimate = hints.estimates[run.get_template_index(task_index)]
-    return TaskProfile(
-        estimate.duration_s,
-        estimate.output_size,
-        inputs,
-        template.cpu_count,
-        template.memory_size,
-        run.list_excluded_workers(task_index),
-        group,
-        is_restore=run.record.outputs[task_index] is not None,
-    )
 
 
 def _move_specs_to_offer(hints: RunHints, result: CommandResult, load: Load) -> None:
