@@ -30,3 +30,38 @@ New refusals:
 
 The estimate was 260 lines fewer. It is 120 more: removing the guard would let an unfinished run of 0.5.0 delete files that it protects today, and would change its
 outputs' bytes. So it stays, frozen, in `deletion_guard.py`.
+
+## Generators across runs
+
+Seeding a generator to the state that an earlier run sent leaves no trace. 0.5.0 searched the callers' bytecode for a method named `seed`, and any such name turned the check
+off (N553). Now the equal state alone counts as sharing, which removes 190 lines. A sweep with another seed for each run still works, and so does a new generator.
+
+New refusals: two regression scripts and two tests, which existed for that search. No program of `tests/programs` or the docs seeds a generator again.
+
+## Items of Dask generators
+
+In one process, a reader that takes one item at a time sees it at its yield, and one that builds a list sees its last state. If those differ, no choice is right for both.
+
+| Option | Outcome |
+|---|---|
+| Pickle each item at its yield | Not built. Items that share a table, or linked records, take quadratic time, as in N287 and N276. |
+| Refuse every change, and remove the copies | Not built. It breaks the documented reader that refills one buffer. |
+| **Keep those copies, and refuse any change that they do not cover** | Chosen. It records each reachable object once, and compares it at the end. It adds 100 lines. |
+
+New refusals: three regression scripts, in which a record is completed or updated after its yield. A reader that builds a list got the right result from those. A producer that only reads
+an item after its yield is refused if that fills a cache in the item's attributes.
+
+CPU time of `materialize_iterators` for each item, in µs. Each figure is the least of three passes, and the two versions ran alternately on a busy machine.
+
+| Item | 0.5.0 | With the check |
+|---|---|---|
+| A tuple of two scalars | 7.8, 8.5 | 11.7, 10.6 |
+| A dict of three | 11.7, 10.5 | 16.5, 15.6 |
+| A dataclass with a list | 5.9, 4.6 | 14.8, 13.6 |
+| An array of 64 bytes | 10.9, 8.3 | 15.4, 11.6 |
+| An array of 8 MiB | 3,300, 2,700 | 5,500, 6,000 |
+| A dataframe of 1,000 rows | 2.0, 1.0 | 217, 263 |
+
+A first version pickled small arrays, and took 67 µs. Only an iterator that leaves its task pays these costs.
+
+It still permits one case: an object that many items share, and that ends in its first state. Only containers of up to 256 members are compared at each yield, since the others would take quadratic time.

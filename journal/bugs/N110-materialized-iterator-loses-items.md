@@ -26,3 +26,7 @@ Copying whole items was the first fix, and it broke three programs: a record tha
 (N276), and tuples that share a table (N287). A shared table that grows and a refilled list look the same at each yield, and the right
 state depends on whether the reader consumes the items one by one. `test_reused_list_in_a_tuple_has_its_state_at_the_yield` is the
 expected failure.
+
+## Since 0.6.0
+
+Such items are [refused](../refusing-heuristics.md#items-of-dask-generators). A large or deeper object that ends in its first state is still missed, which is the expected failure now.

@@ -14,3 +14,7 @@
 
 **What remains.** An object that is yielded repeatedly and changes arrives in its state at each yield, although a reader that
 first builds a list would see only the last state.
+
+## Since 0.6.0
+
+Such a generator is [refused](../refusing-heuristics.md#items-of-dask-generators).

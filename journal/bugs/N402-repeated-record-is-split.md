@@ -24,3 +24,7 @@ in 0.4.0.
 ## Cost
 
 A generator that alternates between two refilled records gives their last states again.
+
+## Since 0.6.0
+
+Such a generator is [refused](../refusing-heuristics.md#items-of-dask-generators).

@@ -18,3 +18,7 @@ Two attempts were built, and measured with one record whose list grows at each o
 
 The producer cannot know which reader follows. Sending only the appended members was not built: each yield would still have to compare
 all earlier ones. 0.4.0 has the last state from the first yield on.
+
+## Since 0.6.0
+
+The generator is [refused](../refusing-heuristics.md#items-of-dask-generators) at the bound.

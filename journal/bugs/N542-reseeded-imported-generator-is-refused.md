@@ -29,3 +29,7 @@ The search also covers the user's functions and classes that the stack's code na
 After a function's own `import random`, its `random.seed(0)` turns the check across runs off, and so does a reachable call that
 seeds another generator of that kind. The search runs only for a generator that is sent again; not measured. A library function that seeds
 the user's generator to its previous state is not found, so that draw is still refused.
+
+## Since 0.6.0
+
+Such a sweep is [refused by rule](../refusing-heuristics.md#generators-across-runs), and its tests are removed.

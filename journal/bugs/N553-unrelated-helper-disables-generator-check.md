@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester. The fix of N542 widened this form of N92; 0.4.0 has no such check. This bug is open.
+A model tester. The fix of N542 widened this form of N92; 0.4.0 has no such check.
 
 ## How it showed
 
@@ -26,3 +26,7 @@ The fix of N610 lets the search reach more code, so an unrelated call in a hook 
 ## Test
 
 `tests/regressions/serialization/unrelated_helper_disables_generator_check.py`, an expected failure.
+
+## Since 0.6.0
+
+The search is removed: a generator that an earlier run sent in the same state is [always shared](../refusing-heuristics.md#generators-across-runs).

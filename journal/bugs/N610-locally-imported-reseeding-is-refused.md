@@ -33,3 +33,7 @@ Built for those forms: a trace in unused bits of the generator's state, which ne
 More code is reachable, so an unrelated seeding call turns the check off in more programs ([N553](N553-unrelated-helper-disables-generator-check.md)).
 Before Python 3.13, a caller's frame retains its deleted local variables until it returns or submits again, if the search has read them.
 The search runs only for a generator that is sent again. It took 7 ms where it reached its limits and found nothing.
+
+## Since 0.6.0
+
+Such a sweep is [refused by rule](../refusing-heuristics.md#generators-across-runs), and its tests are removed.

@@ -3,9 +3,13 @@
 import csv
 import dataclasses
 import itertools
+import logging
+import operator
+import pathlib
 import socket
 import sqlite3
 import sys
+import threading
 import tracemalloc
 import urllib.error
 
@@ -70,10 +74,61 @@ def test_materialized_item_has_its_state_at_the_yield(create_iterator):
     assert list(map(repr, materialize_iterators((0, create_iterator()))[1])) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="N110: a reused container in a tuple has its last state")
-def test_reused_list_in_a_tuple_has_its_state_at_the_yield():
-    items = materialize_iterators(refill_buffer([0], lambda buffer: ("tile", buffer)))
-    assert [item[1][0] for item in items] == [0, 1, 2]
+class Window(pydantic.BaseModel):
+    width: int
+
+
+def complete_after_yield(create_item, change_item):
+    for index in range(3):
+        yield (item := create_item())
+        change_item(item, index + 1)
+
+
+def refill_and_revert(length):
+    values = [0] * length
+    for value in 0, 1, 0:
+        values[0] = value
+        yield "tile", values
+
+
+@pytest.mark.parametrize(
+    "create_iterator",
+    [
+        lambda: refill_buffer([0], lambda buffer: ("tile", buffer)),
+        lambda: refill_buffer(np.zeros(4), lambda buffer: {"bands": [buffer]}),
+        lambda: refill_buffer({}, Reading),
+        lambda: refill_object(Window(width=0), lambda item, x: setattr(item, "width", x)),
+        lambda: complete_after_yield(lambda: {"count": 0}, lambda item, x: item.update(count=x)),
+        lambda: complete_after_yield(lambda: np.zeros(2**17), lambda item, x: item.fill(x)),
+        lambda: complete_after_yield(TABLE.copy, lambda item, x: item.insert(0, "a", x)),
+        lambda: refill_and_revert(2),
+        pytest.param(
+            lambda: refill_and_revert(300),
+            marks=pytest.mark.xfail(strict=True, reason="N110: it ends in its first state"),
+        ),
+    ],
+)
+def test_item_whose_state_at_the_yield_is_lost_is_refused(create_iterator):
+    with pytest.raises(caravel.SerializationError, match="yield a copy"):
+        materialize_iterators(create_iterator())
+
+
+def test_run_of_an_earlier_release_keeps_the_last_state(monkeypatch):
+    monkeypatch.setattr("caravel.serialization.copy_policy.copy_policy.is_refusing", False)
+    items = complete_after_yield(list, list.append)
+    assert list(materialize_iterators(items)) == [[1], [2], [3]]
+
+
+def test_items_that_the_iterator_only_reads_are_not_refused():
+    def iterate_items():
+        for item in items:
+            yield item
+            repr(item), str(item)
+
+    frame = pd.DataFrame({"name": ["a"], "area": [1.5]}).assign(count=1)
+    items = [frame, frame["area"], np.ones((4, 4))[::2], np.ma.zeros(2), pathlib.Path("a")]
+    items += [Window(width=1), Reading([frame]), logging.getLogger(), threading.Lock(), {1}, len]
+    assert all(map(operator.is_, materialize_iterators(iterate_items()), items))
 
 
 @pytest.mark.parametrize(

@@ -11,14 +11,14 @@ import weakref
 import pytest
 
 import caravel
-from caravel.serialization.finalizers import finalizer_policy
+from caravel.serialization.copy_policy import copy_policy
 
 TIMEOUT_S = 120
 
 
 @pytest.fixture(autouse=True)
 def submit_as_earlier_release(monkeypatch):
-    monkeypatch.setattr(finalizer_policy, "is_refusing", False)
+    monkeypatch.setattr(copy_policy, "is_refusing", False)
 
 
 @pytest.fixture(params=["cluster", "sequential"])

@@ -3,11 +3,9 @@
 import collections
 import datetime
 import enum
-import functools
 import random
 import subprocess
 import sys
-import types
 
 import dask
 import numpy as np
@@ -15,7 +13,6 @@ import pytest
 from scipy import stats
 
 import caravel
-from caravel.graph.sent_generators import SentGenerators
 from caravel.protocol.plan import build_task_seed
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.twister_seeds import has_chosen_seed
@@ -363,69 +360,14 @@ def test_later_run_may_draw_what_a_direct_call_would(client, create_generator):
 
 
 @pytest.mark.parametrize("create_generator", [random.Random, np.random.RandomState])
-def test_generator_that_is_seeded_again_repeats_its_draws(client, create_generator):
+def test_generator_that_is_seeded_again_needs_another_state(client, create_generator):
     generator = create_generator()
-    for _ in range(2):
-        generator.seed(1)
+    for seed in 1, 2:
+        generator.seed(seed)
         assert client.submit(draw_from_generator.bind(generator)).result(60) == generator.random()
-
-
-@pytest.mark.parametrize("is_in_function", [False, True])
-@pytest.mark.parametrize(
-    ("statement", "is_seeding"),
-    [
-        ("RNG.seed(0)", True),
-        ("RNG.seed(*[0])", True),
-        ("RNG.seed(a=0)", True),
-        ("(RNG\n.seed(0))", True),
-        ("(model\n.random\n.seed(\n0))", True),
-        ("model.random.seed(0)", True),
-        ("[RNG][0].seed(0)", True),
-        ("settings.random.seed(0)", True),
-        ("settings.reset_generator()", True),
-        ("settings.Sweep().start_step()", True),
-        ("(lambda: RNG.seed(0))()", True),
-        ("from sweep_settings import reset_generator as reset; reset()", True),
-        ("import sweep_settings as module; (lambda: module.reset_generator())()", True),
-        ("[hook() for hook in settings.HOOKS['before']]", True),
-        ("settings.options.hook()", True),
-        ("set_seed = RNG.seed; set_seed(0)", True),
-        ("hooks = [functools.partial(RNG.seed, 0)]; hooks[0]()", True),
-        pytest.param(
-            "import operator; operator.methodcaller('seed', 0)(RNG)",
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="N610: a library's seeding is not found"),
-        ),
-        ("set_seed = np.random.seed; set_seed(0)", False),
-        ("draw = RNG.random", False),
-        ("import sweep_settings as module; module.model", False),
-        ("random.seed(model.seed)", False),
-        ("np.random.seed(0)", False),
-        ("seed = int(model.seed)", False),
-    ],
-)
-def test_only_a_call_of_seed_exempts_a_sent_generator(
-    monkeypatch, statement, is_seeding, is_in_function
-):
-    settings = types.ModuleType("sweep_settings")
-    generator = settings.RNG = settings.random = random.Random(0)
-    settings.model = types.SimpleNamespace(random=generator, seed=1)
-    monkeypatch.setitem(sys.modules, module_name := settings.__name__, settings)
-    settings.__name__ = "__main__"
-    exec("def reset_generator(): RNG.seed(0)", vars(settings))
-    exec("class Sweep:\n def start_step(self): reset_generator()", vars(settings))
-    settings.HOOKS = {"before": [settings.reset_generator]}
-    settings.options = types.SimpleNamespace(hook=functools.partial(generator.seed, 0))
-    body = f"{statement}; records.append(SentGenerators())"
-    source = (
-        f"import functools, random, numpy as np, {module_name} as settings\n"
-        f"from {module_name} import RNG, model\n"
-        + (f"def main(): {body}\nmain()" if is_in_function else body)
-    )
-    records = []
-    exec(source, {"__name__": "__main__", "SentGenerators": SentGenerators, "records": records})
-    assert not SentGenerators().add_generator(draw_from_generator.bind(generator), generator, 0)
-    assert records[0].add_generator(draw_from_generator.bind(generator), generator, 0) != is_seeding
+    generator.seed(1)
+    with pytest.raises(caravel.RunFailedError, match="a new generator"):
+        client.submit(draw_from_generator.bind(generator)).result(60)
 
 
 @pytest.mark.parametrize("chain_length", range(7, 12))

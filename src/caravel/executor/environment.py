@@ -25,7 +25,7 @@ from caravel.serialization.classes import (
     setup_classes,
 )
 from caravel.serialization.context.user_code import is_user_file
-from caravel.serialization.finalizers import finalizer_policy
+from caravel.serialization.copy_policy import copy_policy
 from caravel.serialization.generators import generator_tracker
 from caravel.serialization.modules.locations import SCRIPT_NAMES, shipped_module_names
 from caravel.serialization.modules.setup_registry import setups
@@ -70,7 +70,7 @@ class Environment:
     def install_modules(self) -> None:
         """Bind this process to the environment for good. No user code runs."""
         spec = self._spec
-        finalizer_policy.is_refusing = spec.refuses_finalizers
+        copy_policy.is_refusing = spec.refuses_unsafe_copies
         self._directories = map_package_directories(spec)
         package_names = {name.partition(".")[0] for name in spec.modules}
         # Iterating over `sys.modules` would copy the inherited page of each name.

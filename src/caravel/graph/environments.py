@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.finalizers import finalizer_policy
+from caravel.serialization.copy_policy import copy_policy
 from caravel.serialization.modules.locations import is_local_path, list_local_modules
 from caravel.serialization.modules.package_data import (
     DATA_ACCESS_NAMES,
@@ -67,7 +67,7 @@ def build_environment(captures: Iterable[FunctionCapture]) -> EnvironmentSpec:
         setups=stored_setups,
         unsent_module_names=sorted(unsent_names - sources.keys()),
         semantics_version=SEMANTICS_VERSION,
-        refuses_finalizers=finalizer_policy.is_refusing,
+        refuses_unsafe_copies=copy_policy.is_refusing,
         output_format_version=running_task.format_version,
     )
 

@@ -19,6 +19,7 @@ from caravel.serialization import deletion_guard
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.classes import get_package_name
 from caravel.serialization.context.user_code import is_user_file
+from caravel.serialization.copy_policy import copy_policy
 from caravel.serialization.deletion_guard import has_finalizer
 from caravel.serialization.task_state.live_state import active
 
@@ -37,13 +38,6 @@ _DELETION_FUNCTIONS: tuple[object, ...] = (
 )
 
 
-class FinalizerPolicy:
-    is_refusing = True  # False in the executors of runs from 0.5.0 and earlier.
-
-
-finalizer_policy = FinalizerPolicy()
-
-
 def _is_copyable(cls: type) -> bool:
     """A declaration does not cover the `__del__` of a subclass."""
     for base in cls.__mro__:
@@ -55,7 +49,7 @@ def _is_copyable(cls: type) -> bool:
 
 
 def has_refused_finalizer(cls: type) -> bool:
-    return has_finalizer(cls) and finalizer_policy.is_refusing and not _is_copyable(cls)
+    return has_finalizer(cls) and copy_policy.is_refusing and not _is_copyable(cls)
 
 
 def require_copyable(value: object) -> None:
@@ -77,7 +71,7 @@ def guard_finalizers(value: object, reduction: Any, protocol: int) -> Any:
     if not has_finalizer(cls) and not weakref.getweakrefcount(value):
         return reduction
     is_in_task = running_task.run_id is not None or active.state is not None
-    if not finalizer_policy.is_refusing:
+    if not copy_policy.is_refusing:
         if is_in_task:
             deletion_guard.guard_original(value)
         return deletion_guard.wrap_reduction(value, reduction, protocol, create_copy)

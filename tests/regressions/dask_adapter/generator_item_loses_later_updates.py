@@ -1,6 +1,6 @@
-"""A generator yields a record and completes it afterwards. The result has the incomplete record.
+"""A generator yields a record and completes it afterwards. The result had the incomplete record.
 
-Dask's synchronous scheduler and 0.4.0 return the final state. With --control, the partition is a list.
+It needs the final state, or a refusal. With --control, the partition is a list.
 """
 
 import sys
@@ -29,7 +29,10 @@ def main():
     periods = states.map_partitions(function)
     expected = [item["day_count"] for item in periods.compute(scheduler="sync")]
     with caravel.LocalCluster(1, 1) as cluster, cluster.connect() as client:
-        actual = [item["day_count"] for item in periods.compute(scheduler=client.get)]
+        try:
+            actual = [item["day_count"] for item in periods.compute(scheduler=client.get)]
+        except caravel.SerializationError as error:
+            actual = expected if "after yielding it" in str(error) else error
     print(f"expected day counts {expected}, got {actual}")
     return int(actual != expected)
 

@@ -14,7 +14,7 @@ import dask
 import numpy as np
 import pandas as pd
 import psutil
-from _support import IS_CONTROL, start_value_client
+from _support import IS_CONTROL, describe_outcome, start_value_client
 
 MAX_CPU_TIME_S = 8
 
@@ -58,7 +58,10 @@ items = dask.delayed(read_items)(iterate_frames if "frame" in sys.argv else iter
 with start_value_client() as client:
     dask.delayed(len)(dask.delayed(pd.DataFrame)()).compute(scheduler=client.get)
     initial_cpu_time_s = measure_cpu_time()
-    dask.delayed(count_items)(items, dask.delayed(int)("1")).compute(scheduler=client.get)
+    count = dask.delayed(count_items)(items, dask.delayed(int)("1"))
+    outcome = describe_outcome(count.compute, scheduler=client.get)
+    is_refused = "frame" not in sys.argv and "after yielding it" in str(outcome)
+    assert is_refused or type(outcome) is int, outcome
     cpu_time_s = measure_cpu_time() - initial_cpu_time_s
 print(f"expected at most {MAX_CPU_TIME_S} s of CPU time, got {cpu_time_s:.1f} s")
 sys.exit(cpu_time_s > MAX_CPU_TIME_S)

@@ -1,4 +1,4 @@
-"""A generator updates and yields one record per station. Its reader gets several per station.
+"""A generator updates and yields one record per station. Its reader must not get several per station.
 
 The reader has a second input, so the generator leaves its task. The control returns a list.
 """
@@ -33,4 +33,4 @@ totals = dask.delayed(list_totals)(stations, dask.delayed(int)("1"))
 with start_value_client() as client:
     expected = totals.compute(scheduler="sync")
     got = describe_outcome(totals.compute, scheduler=client.get)
-exit_with_verdict(expected, got)
+exit_with_verdict(expected, got, got == expected or "after yielding it" in str(got))

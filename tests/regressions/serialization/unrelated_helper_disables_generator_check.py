@@ -1,6 +1,5 @@
-# known-issue: N553
 # marks: slow
-"""Replicates draw equal numbers without an error if any reachable helper calls a method named `set_state`.
+"""Replicates drew equal numbers without an error if any reachable helper called a method named `set_state`.
 
 The helper only records progress, and seeds nothing. With --control its method is named `set_stage`.
 """

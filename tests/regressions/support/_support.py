@@ -30,9 +30,9 @@ def exit_with_verdict(expected, got, is_correct=...):
 
 def use_deletion_guard():
     """Submit runs as 0.5.0 did, which guards a finalizer instead of refusing it."""
-    from caravel.serialization.finalizers import finalizer_policy
+    from caravel.serialization.copy_policy import copy_policy
 
-    finalizer_policy.is_refusing = False
+    copy_policy.is_refusing = False
 
 
 def poll_until(predicate, timeout_s=60, interval_s=0.05):

@@ -1,8 +1,8 @@
 """Gives each item of a lazy partition its state at its yield. It does not import Dask.
 
-An iterator may reuse an item's memory for the next item, as a reader with one buffer does. It may
-also complete an item after its yield. So an item is copied at its yield, and the copy is used only
-if the same memory is yielded again and changes, or if it is emptied.
+An iterator may reuse an item's memory for the next item, as a reader with one buffer does. So an
+item is copied at its yield, and the copy is used if the same memory is yielded again and changes,
+or if it is emptied. `ItemMonitor` refuses any other change.
 """
 
 import array
@@ -16,7 +16,9 @@ import types
 from collections.abc import Collection, Hashable
 from typing import Any, NamedTuple
 
+from caravel.protocol.errors import SerializationError
 from caravel.serialization.classes import get_package_name
+from caravel.serialization.copy_policy import copy_policy
 from caravel.serialization.instances import create_object, has_plain_instances, set_raw_attributes
 from caravel.serialization.task_state.buffers import (
     MIN_TRACKED_SIZE,
@@ -25,6 +27,7 @@ from caravel.serialization.task_state.buffers import (
 )
 from caravel.serialization.task_state.state_reducers import collect_attributes
 
+SCALAR_TYPES = frozenset({bool, bytes, float, int, str, type(None)})
 _CONTAINER_TYPES = frozenset({list, dict, set, collections.deque})
 _MAX_GROWTH_COUNT = 1000
 
@@ -50,6 +53,7 @@ class _Repetition(NamedTuple):
 
 class ItemHistory:
     def __init__(self) -> None:
+        self.restored_ids: set[int] = set()  # Of the sources that `build_item` has replaced.
         self._yield_counts = collections.Counter[Hashable]()
         # Only a record or frame that is the only one yielded counts as refilled. Others accumulate.
         self._has_several_objects = False
@@ -96,6 +100,8 @@ class ItemHistory:
             growth_count = growth_count + (len(value) > length) if len(value) >= length else 0
             self._growths[id(value)] = len(value), growth_count
             if growth_count > _MAX_GROWTH_COUNT:
+                if copy_policy.is_refusing:
+                    raise build_change_error(value)
                 return value
         return self.find_unchanged_record(value) or self._record_item(value)
 
@@ -151,15 +157,15 @@ class ItemHistory:
     def build_item(self, record: Any) -> Any:
         """The caller keeps all records alive."""
         if type(record) is _ObjectSnapshot:
-            if id(record) not in self._items:
-                self._items[id(record)] = self._build_object(*record)
-            return self._items[id(record)]
-        if type(record) is not _Snapshot:
+            build: Any = self._build_object
+        elif type(record) is _Snapshot:
+            build = self._build_collection
+        else:
             return record
-        if self._yield_counts[record.memory_key] < 2:
-            return self._build_collection(*record)
         if id(record) not in self._items:
-            self._items[id(record)] = self._build_collection(*record)
+            item = self._items[id(record)] = build(*record)
+            if item is not record.source:
+                self.restored_ids.add(id(record.source))
         return self._items[id(record)]
 
     def _build_collection(self, source: Any, key: Hashable, state: Any) -> Any:
@@ -191,6 +197,14 @@ class ItemHistory:
             return source
         set_raw_attributes(item := create_object(type(source), (), None), attributes)
         return item
+
+
+def build_change_error(value: object) -> SerializationError:
+    return SerializationError(
+        f"an iterator that leaves its Dask task changed a {type(value).__name__} after yielding "
+        "it, so its reader could see either state; yield a copy, yield it after its last change, "
+        "or return a list"
+    )
 
 
 @functools.lru_cache

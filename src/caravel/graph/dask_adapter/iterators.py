@@ -7,7 +7,14 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
-from caravel.graph.dask_adapter.item_history import ItemHistory, has_same_items, is_record_class
+from caravel.graph.dask_adapter.item_history import (
+    SCALAR_TYPES,
+    ItemHistory,
+    has_same_items,
+    is_record_class,
+)
+from caravel.graph.dask_adapter.item_monitor import ItemMonitor
+from caravel.serialization.copy_policy import copy_policy
 from caravel.serialization.instances import set_raw_attributes
 from caravel.serialization.task_state.state_reducers import collect_attributes
 
@@ -16,7 +23,6 @@ _INFINITE_ITERATOR_TYPES = (itertools.count, itertools.cycle, itertools.repeat)
 _UNPORTABLE_ITERATOR_NAMES = frozenset(
     {("builtins", "generator"), ("itertools", "_grouper"), ("_csv", "reader")}
 )
-_SCALAR_TYPES = frozenset({bool, bytes, float, int, str, type(None)})
 _MAX_SEARCH_DEPTH = 8
 _MAX_SOURCE_COUNT = 1000
 
@@ -31,16 +37,20 @@ def materialize_iterators(value: Any) -> Any:
     if not _is_lazy_class(cls) or cls in _INFINITE_ITERATOR_TYPES:
         return value
     history, reader = ItemHistory(), _MemberReader(searches_mutable_objects=True)
-    records = []
+    monitor, records = ItemMonitor(), []
     for item in value:
-        if type(item) in _SCALAR_TYPES:
+        if type(item) in SCALAR_TYPES:
             records.append(item)
         elif (record := history.find_unchanged_record(item)) is not None:
             records.append(record)
         else:
             item = item if type(item) is tuple else materialize_iterators(item)
-            records.append(history.record_yield(reader.read_members(item)))
-    return iter(list(map(history.build_item, records)))
+            records.append(history.record_yield(item := reader.read_members(item)))
+            if copy_policy.is_refusing:
+                monitor.add_item(item)
+    items = list(map(history.build_item, records))
+    monitor.require_unchanged_items(history.restored_ids)
+    return iter(items)
 
 
 @functools.lru_cache
@@ -69,7 +79,7 @@ class _MemberReader:
             members = collect_attributes(value)
         else:
             return value
-        if not _SCALAR_TYPES.issuperset(map(type, value if cls is list else members.values())):
+        if not SCALAR_TYPES.issuperset(map(type, value if cls is list else members.values())):
             for key, item in list(enumerate(value) if cls is list else members.items()):
                 if (replacement := self._read_member(item, depth)) is item:
                     continue
@@ -81,7 +91,7 @@ class _MemberReader:
 
     def _read_member(self, member: Any, depth: int) -> Any:
         cls: Any = type(member)
-        if cls in _SCALAR_TYPES or depth == _MAX_SEARCH_DEPTH:
+        if cls in SCALAR_TYPES or depth == _MAX_SEARCH_DEPTH:
             return member
         if id(member) not in self._results:
             self._results[id(member)] = member, member

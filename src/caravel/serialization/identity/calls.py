@@ -177,7 +177,7 @@ class CallHasher:
             preloaded_modules=(),
             search_paths=[],
             computes_call_keys=False,
-            refuses_finalizers=False,
+            refuses_unsafe_copies=False,
             output_format_version=0,
         )
 

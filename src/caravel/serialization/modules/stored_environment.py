@@ -88,7 +88,7 @@ class EnvironmentSpec(Record):
     unsent_module_names: list[str] = []
     version: int = ENVIRONMENT_VERSION  # `decode_environment` takes it from the header.
     semantics_version: int = 0  # See `SEMANTICS_VERSION`.
-    refuses_finalizers: bool = False  # See `serialization.finalizers`. False up to 0.5.0.
+    refuses_unsafe_copies: bool = False  # See `CopyPolicy`. False up to 0.5.0.
     output_format_version: int = 0  # A run keeps that of its client's release.
 
 
