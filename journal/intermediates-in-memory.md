@@ -63,6 +63,7 @@ A run's table is keyed by digest, so a retry copies it without renumbering.
 
 **Which arrays are recomputed.** All out-of-band arrays was the first idea. But SciPy's splines hold uninitialized workspaces as ordinary arrays, trees build their nodes in `__reduce__`, and
 scikit-learn's k-means sums in the order of its threads. So an array counts only if a walk of the value's referents reaches its memory, and the walk does not enter the models of those libraries.
+Inside any other library's unverified object, it counts from 256 KiB on.
 A wrong exclusion costs what 0.5.0 cost. A wrong inclusion fails a run after a crash. PyTorch's CPU parameters are included, as a `state_dict` always was.
 
 **A large remainder** is stored with its output, as before. With the thresholds of lineage copies set to 0, so that the leader requests a peer's copy of every output, the chains of
@@ -90,10 +91,13 @@ perturbed heap and a shuffled order. Every output with a remainder or a value di
 - The masked digest first seemed complete without the mask, which is a buffer of its own. A mask under 4 KiB is in the remainder instead, and a different one would have been joined unnoticed.
 - The new format was first for outputs only. A returned graph recognizes an unchanged input by serializing it as an argument, so it then copied every view through the store.
 - Per-output versions seemed enough for upgrades. A later task of an old run may write to a broadcast, which used to be a copy, so a run keeps its format too.
+- Excluding models seemed enough. The regression script of N136 then failed: Matplotlib's `viridis` is one object per process, and holds an array of 8 kB once any task has called it.
+  So small arrays inside libraries' objects are saved.
 - Eleven regression scripts used a masked array or an `Affine` to get a stored intermediate. They now wrap it in `StoredValue`.
 
 ## Open
 
+- A library's object that tasks share, and that caches an array of 256 KiB or more, can fail a recomputation as the colormap did. No such case is known.
 - Uninitialized data that leaves its mask, as in `return masked.data, masked.mask`, now differs after a recomputation of the masked input. In 0.5.0 that input was stored.
 - If over 1,024 specs are in use together, a run's remainders can exceed 24 MiB. At 48 MiB the shard drops those above 512 bytes, and such an output is then as unprotected as on a full store.
 - A new leader's admission control does not count the remainders that were saved before its election.

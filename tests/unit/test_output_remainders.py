@@ -3,8 +3,10 @@
 import argparse
 import functools
 
+import matplotlib
 import numpy as np
 import pandas as pd
+import pyresample
 import pytest
 
 from caravel.protocol import output_forms as limits
@@ -55,6 +57,17 @@ def test_recomputation_has_the_committed_bytes_only_with_equal_arrays(name):
     assert output.unverified_name and len(output.remainder.data) < 9000
     assert b"".join(reproduce(build_value(), output).segments) == b"".join(output.segments)
     assert reproduce(build_value(1), output) is None
+
+
+def test_only_a_large_array_inside_a_library_object_is_recomputed():
+    def build_value(has_cache):
+        colormap = matplotlib.colormaps["viridis"]
+        if has_cache:
+            colormap(0.5)
+        return colormap, pyresample.SwathDefinition(*build_pixels((2, 300, 300)))
+
+    output = serialize(build_value(True))
+    assert b"".join(reproduce(build_value(False), output).segments) == b"".join(output.segments)
 
 
 def test_buffers_match_in_any_order():

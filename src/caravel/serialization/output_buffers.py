@@ -3,19 +3,24 @@
 Imported only by processes that have loaded NumPy.
 """
 
+import collections
+import functools
 import gc
+import itertools
 import math
+import sys
 import types
 from typing import Any
 
 import numpy as np
 import xxhash
 
-from caravel.protocol.limits import KIB
+from caravel.protocol.limits import KIB, MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.array_memory import Array
 from caravel.serialization.arrays import list_axes_in_memory_order
-from caravel.serialization.classes import get_package_name
+from caravel.serialization.classes import get_copied_class_token, get_package_name
 from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.output_pickler import OutputPickler
 from caravel.serialization.output_stability import has_stable_instances
 from caravel.serialization.task_state.buffers import find_memory_owner
@@ -24,6 +29,8 @@ _CHUNK_SIZE = 256 * KIB  # It stays in the CPU's cache between its masking and i
 _MAX_VISITED_OBJECT_COUNT = 200_000
 # Their fitted objects hold uninitialized workspaces, timings, and sums in the order of threads.
 _MODEL_PACKAGE_NAMES = frozenset({"scipy", "sklearn", "statsmodels"})
+# A smaller array inside a library's object may be a cache, such as the table of a colormap.
+_MIN_LIBRARY_ARRAY_SIZE = 256 * KIB
 _SKIPPED_TYPES = type, types.ModuleType, str, int, float, bytes, types.NoneType
 
 
@@ -61,7 +68,7 @@ class OutputBuffers:
     def select_array_indices(self, value: object) -> set[int]:
         """Return the buffers of the arrays and tensors that `value` holds.
 
-        That excludes an array that a library builds for its pickle, or keeps inside a model.
+        That excludes an array that a library builds for its pickle, or that may be its cache.
         """
         owner_ids = _collect_owner_ids(value)
         arrays = self._pickler.buffer_arrays.items()
@@ -93,24 +100,32 @@ def _hash_unmasked(buffer: memoryview, mask: Array) -> bytes:
 
 
 def _collect_owner_ids(value: object) -> set[int]:
-    """Return the `id` of each object that owns the memory of an array in `value`."""
+    """Return the `id` of each object that owns the memory of an array to recompute."""
     owner_ids, visited_ids = set(), set[int]()
-    pending: list[Any] = [value]
+    # Each object has the least size of such an array. Those outside libraries' objects come first.
+    pending = collections.deque[tuple[Any, int]]([(value, 0)])
     while pending and len(visited_ids) < _MAX_VISITED_OBJECT_COUNT:
-        item = pending.pop()
-        cls = type(item)
-        if issubclass(cls, _SKIPPED_TYPES) or id(item) in visited_ids:
+        item, min_size = pending.pop()
+        cls: Any = type(item)
+        if issubclass(type(item), _SKIPPED_TYPES) or id(item) in visited_ids:
             continue
         visited_ids.add(id(item))
-        if issubclass(cls, np.ndarray):
+        if issubclass(type(item), np.ndarray) and item.nbytes >= min_size:
             owner_ids.add(id(find_memory_owner(item)))
         if cls is types.FunctionType:
-            pending += item.__closure__, item.__defaults__
-        elif not _is_model_class(cls):
-            pending += gc.get_referents(item)
+            pending += (item.__closure__, min_size), (item.__defaults__, min_size)
+        elif (inner_size := _get_min_array_size(cls)) is not None:
+            add_items = pending.extendleft if inner_size else pending.extend
+            add_items(zip(gc.get_referents(item), itertools.repeat(max(min_size, inner_size))))
     return owner_ids
 
 
-def _is_model_class(cls: type) -> bool:
-    is_in_package = not _MODEL_PACKAGE_NAMES.isdisjoint(map(get_package_name, cls.__mro__))
-    return is_in_package and not has_stable_instances(cls)
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _get_min_array_size(cls: type) -> int | None:
+    """Return the size from which the arrays inside an instance are recomputed, or else None."""
+    if has_stable_instances(cls) or get_package_name(cls) in sys.stdlib_module_names:
+        return 0
+    if not _MODEL_PACKAGE_NAMES.isdisjoint(map(get_package_name, cls.__mro__)):
+        return None
+    is_user_class = get_module_kind(cls.__module__) in USER_KINDS or get_copied_class_token(cls)
+    return 0 if is_user_class else _MIN_LIBRARY_ARRAY_SIZE
