@@ -55,31 +55,31 @@ def start_cluster(workers: int = 1, slots: int = 1, memory_limit: int = 512 << 2
     return caravel.LocalCluster(workers=workers, slots=slots, memory_limit=memory_limit)
 
 
+def _open_value_cluster(directory, worker_count, slot_count):
+    """Return a new cluster in `directory`, or the shared one of that size with only `connect`."""
+    if cluster_file := os.environ.get(f"SHARED_CLUSTER_{worker_count}_{slot_count}"):
+        cluster = types.SimpleNamespace(connect=lambda: caravel.connect(cluster_file))
+        return contextlib.nullcontext(cluster)
+    return caravel.LocalCluster(
+        worker_count, slot_count, shards=1, directory=f"{directory}/cluster", memory_limit=1 << 30
+    )
+
+
 @contextlib.contextmanager
 def start_value_cluster(worker_count=1, slot_count=2):
-    """Yield a new cluster, or the shared one of that size, which has only `connect`."""
-    if cluster_file := os.environ.get(f"SHARED_CLUSTER_{worker_count}_{slot_count}"):
-        yield types.SimpleNamespace(connect=lambda: caravel.connect(cluster_file))
-        return
     with (
         tempfile.TemporaryDirectory() as directory,
-        caravel.LocalCluster(
-            workers=worker_count,
-            slots=slot_count,
-            shards=1,
-            directory=f"{directory}/cluster",
-            memory_limit=1 << 30,
-        ) as cluster,
+        _open_value_cluster(directory, worker_count, slot_count) as cluster,
     ):
         yield cluster
 
 
 @contextlib.contextmanager
 def start_value_client(worker_count=1, slot_count=1):
-    """Yield a client of `start_value_cluster`. The working directory is temporary."""
+    """Yield a client, in a temporary working directory. An unshared cluster is in `../cluster`."""
     with (
         tempfile.TemporaryDirectory() as directory,
-        start_value_cluster(worker_count, slot_count) as cluster,
+        _open_value_cluster(directory, worker_count, slot_count) as cluster,
         cluster.connect() as client,
     ):
         os.mkdir(f"{directory}/work")
