@@ -176,7 +176,7 @@ def test_peak_rate_ignores_a_few_slow_transfers_and_follows_a_slow_link():
     add_transfers(meter, 512 * MIB, 1 / 256, 5)
     assert meter.peak.rate == 0
     add_transfers(meter, 512 * MIB, 1 / 256, 21)
-    add_transfers(meter, 16 * MIB, 1 / 8, 5)
+    add_transfers(meter, 16 * MIB, 1 / 8, 3)
     assert meter.peak.rate == 512 * MIB
     add_transfers(meter, 16 * MIB, 1 / 8, 1)
     assert meter.peak.rate == 16 * MIB

@@ -13,11 +13,11 @@ _MIN_SAMPLE_SIZE = 1 * MIB
 # Busy sources make most samples worse than the link, and bursts make a few better.
 _QUANTILE = 0.2
 _PEAK_INTERVAL_S = 0.1
-_PEAK_INTERVAL_COUNT = 6
+_PEAK_INTERVAL_COUNT = 4
 
 
 class PeakRate:
-    """The best rate of the last second or so of transfers, which other peers may have limited."""
+    """The best rate of the last few intervals of transfers, which peers may have limited."""
 
     def __init__(self) -> None:
         self.rate = 0  # Bytes per second, or 0 until it is measured.
