@@ -82,14 +82,15 @@ def start_spread_cluster(start_scenario):
         client.close()
 
 
-def test_result_survives_wiping_every_replica_in_turn(start_spread_cluster):
+@pytest.mark.parametrize("subdirectory", ["", "blobs"])
+def test_result_survives_wiping_every_replica_in_turn(start_spread_cluster, subdirectory):
     store = start_spread_cluster()
     cluster, (run, expected_result) = store.cluster, store.save_spread_map()
     for names in zip(*map(cluster.list_replicas, range(SHARD_COUNT)), strict=True):
         cluster.wait_until_recovered()
         cluster.stop_nodes(names)
         for name in names:
-            shutil.rmtree(cluster.get_directory(name))
+            shutil.rmtree(cluster.get_directory(name) / subdirectory)
         assert store.read_result(run) == expected_result
         cluster.start_nodes(names)
     cluster.wait_until_recovered()

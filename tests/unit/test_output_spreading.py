@@ -24,6 +24,7 @@ from tests.support import wait_until_async
 SHARD_COUNT = 6
 RUN_ID = generate_run_id(0)
 RECEIPTS = ["receipt"]
+DATA = bytes(5 * MIB)
 
 
 def build_spec(task_index=1, durable_task_count=100):
@@ -64,7 +65,7 @@ class FakeStore:
         )
 
     def save_output(self, spec=None):
-        return self.spreader.save_output(spec or build_spec(), bytes(16), b"data", timeout_s=30)
+        return self.spreader.save_output(spec or build_spec(), bytes(16), DATA, timeout_s=30)
 
 
 class FakeLink:
@@ -81,6 +82,7 @@ class FakeLink:
 @pytest.fixture(autouse=True)
 def remove_dependence_on_machine_speed(monkeypatch):
     monkeypatch.setattr(output_spreading, "MIN_HEDGE_DELAY_S", 0.01)
+    monkeypatch.setattr(output_spreading, "_HEDGE_DURATION_FACTOR", 0)
     monkeypatch.setattr(output_spreading, "CLEANUP_DELAY_S", 0.0)
     monkeypatch.setattr(pin_requests, "PIN_TIMEOUT_S", 60.0)
     monkeypatch.setattr(backlogs, "PROBE_TIMEOUT_S", 60.0)
@@ -94,8 +96,15 @@ def test_first_choices_are_even_for_any_stride_of_task_indices(stride):
 
 
 @run_in_event_loop
-async def test_only_output_of_a_run_needs_no_pin():
-    assert await FakeStore({}).save_output(build_spec(durable_task_count=1)) == (None, RECEIPTS)
+async def test_small_result_stays_on_its_shard_and_avoids_a_slow_replica():
+    store = FakeStore({0: "uneven"})
+    assert await store.save_output(build_spec(durable_task_count=6)) == (None, RECEIPTS)
+    [(shard_index, hints)] = store.uploads
+    assert (shard_index, hints.replica_indices[-1]) == (0, 1)
+
+
+def test_only_output_of_a_run_prefers_its_shard():
+    assert list_first_choices(build_spec(durable_task_count=1), SHARD_COUNT)[0] == 0
 
 
 @run_in_event_loop
@@ -103,7 +112,7 @@ async def test_slow_replica_of_the_first_choice_is_ordered_last():
     store = FakeStore({FIRST_INDEX: "uneven"})
     assert await store.save_output() == (FIRST_INDEX, [])
     [(_, hints)] = store.uploads
-    assert (hints.replica_indices[-1], hints.result_size) == (1, 400)
+    assert (hints.replica_indices[-1], hints.result_size) == (1, 100 * len(DATA))
 
 
 @pytest.mark.parametrize("fault", ["busy", "full", "minority", "leaderless"])

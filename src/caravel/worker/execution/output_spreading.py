@@ -1,6 +1,7 @@
-"""Saves the outputs of a large result on all shards, each where it is durable soonest."""
+"""Saves an output on the disks where it is durable soonest. A large result uses all shards."""
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 import math
@@ -17,7 +18,8 @@ from caravel.protocol.tasks import BlobReceipt, TaskSpec
 from caravel.store_client.blobs.backlogs import ShardBacklog, measure_backlogs
 from caravel.store_client.blobs.client import BlobClient
 from caravel.store_client.blobs.concurrency import cancel_tasks
-from caravel.store_client.blobs.sending import UploadHints
+from caravel.store_client.blobs.majority_upload import MAX_UNRELAYED_SIZE
+from caravel.store_client.blobs.sending import NO_HINTS, UploadHints
 from caravel.worker.execution.pin_requests import PinRequests
 from caravel.worker.execution.upload_queue import UploadQueue
 
@@ -61,6 +63,10 @@ class _Upload:
     peak_size: int = 0  # Of the worker's active uploads since `start_time`.
 
 
+def _should_spread(spec: TaskSpec, size: float) -> bool:
+    return size >= MIN_SPREAD_BLOB_SIZE and size * spec.durable_task_count >= MIN_SPREAD_RESULT_SIZE
+
+
 def list_first_choices(spec: TaskSpec, shard_count: int) -> list[int]:
     """Return up to two shards. A run's only output prefers the run's own, which needs no pin."""
     first_index = get_shard_index(spec.run_id)
@@ -84,21 +90,23 @@ class OutputSpreader:
         self._suspected_until: dict[int, float] = {}  # By shard index.
         self._upload_rate = _INITIAL_UPLOAD_RATE  # Of all active uploads together.
 
-    def should_spread(self, spec: TaskSpec, size: float) -> bool:
-        return (
-            size >= MIN_SPREAD_BLOB_SIZE
-            and size * spec.durable_task_count >= MIN_SPREAD_RESULT_SIZE
-        )
-
-    def prepare_upload(self, spec: TaskSpec) -> None:
-        for shard_index in list_first_choices(spec, len(self._shards)):
+    def prepare_upload(self, spec: TaskSpec, size: float) -> None:
+        """Connect to the replicas that `save_output` would probe for an output of `size`."""
+        shard_indices = [get_shard_index(spec.run_id)] if size > MAX_UNRELAYED_SIZE else []
+        if _should_spread(spec, size):
+            shard_indices = list_first_choices(spec, len(self._shards))
+        for shard_index in shard_indices:
             for link in self._blob_client.list_links(shard_index):
                 link.start_connecting()
+        if not shard_indices:
+            self._blob_client.prepare_upload(get_shard_index(spec.run_id))
 
     async def save_output(
         self, spec: TaskSpec, digest: bytes, data: bytes | memoryview, timeout_s: float
     ) -> SavedOutput:
         size = len(data)
+        if not _should_spread(spec, size):
+            return SavedOutput(None, await self._save_on_own_shard(spec, digest, data, timeout_s))
         async with self.queue.admit_upload(size, size * spec.durable_task_count) as release_slot:
             shard_indices = set(range(len(self._shards)))
             upload = _Upload(spec, digest, data, timeout_s, release_slot, shard_indices)
@@ -106,6 +114,20 @@ class OutputSpreader:
                 return await self._try_shards(upload)
             finally:
                 await cancel_tasks(upload.attempts)
+
+    async def _save_on_own_shard(
+        self, spec: TaskSpec, digest: bytes, data: bytes | memoryview, timeout_s: float
+    ) -> list[BlobReceipt]:
+        shard_index, size, hints = get_shard_index(spec.run_id), len(data), NO_HINTS
+        is_small_result = 0 < size * spec.durable_task_count < MIN_SPREAD_RESULT_SIZE
+        with self.queue.track_small_upload() if is_small_result else contextlib.nullcontext():
+            # A chain is as slow as its slowest replica, so avoiding one is worth a round trip.
+            if size > MAX_UNRELAYED_SIZE and (
+                backlog := await self._choose_shard([shard_index], size)
+            ):
+                hints = UploadHints(replica_indices=backlog.replica_indices)
+            blobs = {build_output_blob_id(spec.run_id, digest): data}
+            return await self._blob_client.upload_blobs(shard_index, blobs, timeout_s, hints=hints)
 
     async def _try_shards(self, upload: _Upload) -> SavedOutput:
         """Try the better of two shards, then of two others, then the run's own."""

@@ -1,7 +1,5 @@
 """Makes a run output or a checkpoint durable before its commit."""
 
-import contextlib
-
 from caravel.protocol.identifiers import (
     build_output_blob_id,
     get_shard_index,
@@ -9,7 +7,7 @@ from caravel.protocol.identifiers import (
 from caravel.protocol.tasks import TaskOutput, TaskSpec
 from caravel.store_client.blobs.client import BlobClient
 from caravel.worker.data.local_store import LocalStore
-from caravel.worker.execution.output_spreading import MIN_SPREAD_RESULT_SIZE, OutputSpreader
+from caravel.worker.execution.output_spreading import OutputSpreader
 from caravel.worker.execution.returned_graphs import select_new_blobs
 
 
@@ -26,9 +24,11 @@ class OutputUploader:
     def prepare_upload(self, spec: TaskSpec) -> None:
         """Connect to the store while a durable task runs, if its output is likely to be a blob."""
         size = max(spec.estimate.output_size, sum(reference.size for reference in spec.inputs))
-        if self._spreader is not None and self._spreader.should_spread(spec, size):
-            self._spreader.prepare_upload(spec)
-        elif size > spec.max_inline_size:
+        if size <= spec.max_inline_size:
+            return
+        if self._spreader is not None:
+            self._spreader.prepare_upload(spec, size)
+        else:
             self._blob_client.prepare_upload(get_shard_index(spec.run_id))
 
     async def attempt_upload(self, spec: TaskSpec, output: TaskOutput, timeout_s: float) -> bool:
@@ -54,19 +54,14 @@ class OutputUploader:
     async def _upload_data(
         self, spec: TaskSpec, output: TaskOutput, data: bytes | memoryview, timeout_s: float
     ) -> None:
-        spreader = self._spreader
         if output.returned_graph is not None:
             blobs = select_new_blobs(spec, data)
-        elif spreader is not None and spreader.should_spread(spec, output.size):
-            saved_output = await spreader.save_output(spec, output.digest, data, timeout_s)
+        elif self._spreader is not None:
+            saved_output = await self._spreader.save_output(spec, output.digest, data, timeout_s)
             output.blob_shard_index, output.receipts = saved_output
             return
         else:
             blobs = {build_output_blob_id(spec.run_id, output.digest): data}
-        with contextlib.ExitStack() as stack:
-            result_size = output.size * spec.durable_task_count
-            if spreader is not None and 0 < result_size < MIN_SPREAD_RESULT_SIZE:
-                stack.enter_context(spreader.queue.track_small_upload())
-            output.receipts = await self._blob_client.upload_blobs(
-                get_shard_index(spec.run_id), blobs, timeout_s, waits_for_queue=True
-            )
+        output.receipts = await self._blob_client.upload_blobs(
+            get_shard_index(spec.run_id), blobs, timeout_s, waits_for_queue=True
+        )

@@ -9,8 +9,8 @@ from collections.abc import AsyncIterator, Callable, Iterator
 
 from caravel.protocol.limits import MIB
 
-# One connection fills under half of a link, and is idle while its replicas sync.
-MIN_ACTIVE_COUNT = 4
+# Between loaded machines, one upload reaches an eighth to a third of a link.
+MIN_ACTIVE_COUNT = 8
 MIN_ACTIVE_SIZE = 4 * MIB
 # A smaller result goes first, unless a larger one has waited for their difference at this rate.
 _AGING_RATE = 1e8
