@@ -42,6 +42,7 @@ class FakeStore:
     def __init__(self, faults):
         self.faults, self.uploads, self.abandoned_indices = faults, [], []
         self.pins = PinRequests(self.answer_pin, lambda index: faults.get(index) != "leaderless")
+        self.pins.shard_counts[0] = SHARD_COUNT
         self.spreader = OutputSpreader([[]] * SHARD_COUNT, self, self.pins)
 
     def list_links(self, shard_index):
@@ -139,6 +140,13 @@ async def test_runs_shard_is_the_last_resort(fault):
     store = FakeStore(dict.fromkeys(range(1, SHARD_COUNT), fault))
     assert await store.save_output() == (None, RECEIPTS)
     assert store.spreader.queue.active_size == 0
+
+
+@run_in_event_loop
+async def test_shard_that_the_runs_leader_does_not_list_is_not_used():
+    store = FakeStore({})
+    store.pins.shard_counts[0] = 1
+    assert await store.save_output() == (None, RECEIPTS)
 
 
 @run_in_event_loop

@@ -64,6 +64,8 @@ class WorkerNetwork:
         )
 
     def update_shards(self, shard_map: ShardMap, sender_index: int | None = None) -> None:
+        if sender_index is not None:
+            self.pins.shard_counts[sender_index] = len(shard_map.shards)
         connected_indices = {index for index, link in enumerate(self._links) if link.is_connected}
         changed = self._shard_map.merge_newer_entries(shard_map, sender_index, connected_indices)
         for shard_index in changed:

@@ -42,6 +42,8 @@ _TIMEOUTS_S: dict[type, float] = {
     messages.WriteBlobs: 120.0,
 }
 _TCP_MIN_RTT = struct.Struct("148xI")  # `tcpi_min_rtt` in `struct tcp_info`, in microseconds.
+# Writers that have a choice leave the last space to this shard's small results, which have none.
+_OWN_RUNS_RESERVE_FACTOR = 4
 _REQUEST_OVERHEAD_SIZE = 32 * limits.KIB
 
 
@@ -223,7 +225,8 @@ class BlobServer:
             if principal.role != "node":
                 raise BlobTransferError(f"role={principal.role!r} may not measure the backlog")
             disk = await self._storage.measure_disk()
-            has_space = disk.free_size - body.blob_size >= get_min_free_size(disk.total_size)
+            reserve_size = _OWN_RUNS_RESERVE_FACTOR * get_min_free_size(disk.total_size)
+            has_space = disk.free_size - body.blob_size >= reserve_size
             return messages.BlobBacklog(self._scheduler.estimate_delay_s(body.blob_size), has_space)
         if isinstance(body, messages.FindBlobs):
             _check_write_permission(principal, body.blob_ids)

@@ -133,7 +133,7 @@ class OutputSpreader:
         """Try the better of two shards, then of two others, then the run's own."""
         own_index = get_shard_index(upload.spec.run_id)
         for first_choices in (list_first_choices(upload.spec, len(self._shards)), []):
-            candidates = self._select_candidates(first_choices, upload.untried_indices)
+            candidates = self._select_candidates(upload, first_choices)
             if backlog := await self._choose_shard(candidates, len(upload.data)):
                 self._start_attempt(upload, backlog)
                 if saved_output := await self._wait_for_attempts(upload, backlog.duration_s):
@@ -149,15 +149,16 @@ class OutputSpreader:
             return saved_output
         raise ClusterUnavailableError(f"no shard has saved the output: {upload.last_error}")
 
-    def _select_candidates(self, first_choices: list[int], untried_indices: set[int]) -> list[int]:
+    def _select_candidates(self, upload: _Upload, first_choices: list[int]) -> list[int]:
         """Return up to two shards. Random ones replace those of `first_choices` that are down."""
-        now = time.monotonic()
-        other_indices = list(untried_indices.difference(first_choices))
+        now, own_index = time.monotonic(), get_shard_index(upload.spec.run_id)
+        other_indices = list(upload.untried_indices.difference(first_choices))
         random.shuffle(other_indices)
         return [
             index
             for index in (*first_choices, *other_indices)
-            if self._pins.is_connected(index) and self._suspected_until.get(index, 0.0) <= now
+            if self._pins.may_use_shard(own_index, index)
+            and self._suspected_until.get(index, 0.0) <= now
         ][:2]
 
     async def _choose_shard(self, candidates: list[int], size: int) -> ShardBacklog | None:

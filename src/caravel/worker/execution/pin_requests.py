@@ -18,10 +18,16 @@ class PinRequests:
     def __init__(
         self, send_to_store: Callable[[int, RequestPin], None], is_connected: Callable[[int], bool]
     ) -> None:
-        self.is_connected = is_connected
+        self.shard_counts: dict[int, int] = {}  # In the shard map of each shard's leader.
+        self._is_connected = is_connected
         self._send_to_store = send_to_store
         self._request_ids = itertools.count()
         self._results: dict[int, asyncio.Future[bool]] = {}
+
+    def may_use_shard(self, owner_index: int, holder_index: int) -> bool:
+        """A run's readers find the holder in the shard map of the run's leader."""
+        is_listed = holder_index < self.shard_counts.get(owner_index, 0)
+        return is_listed and self._is_connected(holder_index)
 
     async def request_pin(self, pin_id: PinId, receipts: list[BlobReceipt]) -> None:
         """Return once the pin is in the holder's log."""
