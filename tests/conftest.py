@@ -76,7 +76,13 @@ def hide_modules_of_other_tests(request):
     own_names = collect_imported_names([request.module.__name__, *conftest_names])
     with pytest.MonkeyPatch.context() as patches:
         for name in request.config.stash[COLLECTED_MODULE_NAMES] - own_names:
+            module = sys.modules.get(name)
             patches.delitem(sys.modules, name, raising=False)
+            package_name, _, attribute_name = name.rpartition(".")
+            if package_name in own_names:
+                namespace = vars(sys.modules[package_name])
+                if module is not None and namespace.get(attribute_name) is module:
+                    patches.delitem(namespace, attribute_name)
         capture._tracker._modules._root_names = {"__main__"}
         capture._tracker._capture = None
         installed_changes._find_changes.cache_clear()
@@ -84,10 +90,16 @@ def hide_modules_of_other_tests(request):
         yield
 
 
-def pytest_sessionstart():
-    gc.disable()  # The imports create millions of objects and little garbage.
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report():
+    """The imports create little garbage. Dask would record `gc.disable()`, and restore it later."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(0)
+    try:
+        return (yield)
+    finally:
+        gc.set_threshold(*thresholds)
 
 
 def pytest_collection_finish(session):
-    gc.enable()
     session.config.stash[COLLECTED_MODULE_NAMES] = set(list_local_modules())
