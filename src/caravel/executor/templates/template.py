@@ -89,7 +89,9 @@ def _import_modules(request: ForkTemplate, connection: socket.socket) -> Templat
     initial_size = measure_process_size()
     deadline = time.monotonic() + _MIN_IMPORT_DURATION_S
     recorder, safety_check = VariableRecorder(), ForkSafetyCheck()
-    gc.disable()  # Imports create almost no garbage.
+    # Imports create almost no garbage. Dask would record `gc.disable()`, and restore it in tasks.
+    threshold = gc.get_threshold()[0]
+    gc.set_threshold(0)
     for name in request.module_names:
         if name in sys.modules:
             continue
@@ -101,7 +103,8 @@ def _import_modules(request: ForkTemplate, connection: socket.socket) -> Templat
         if time.monotonic() >= deadline:
             break
     gc.freeze()
-    gc.enable()
+    if not gc.get_threshold()[0]:  # Otherwise an import has chosen its own.
+        gc.set_threshold(threshold)
     added_size = measure_process_size() - initial_size
     return TemplateReady(frozenset(sys.modules), recorder.get_names(), added_size)
 
