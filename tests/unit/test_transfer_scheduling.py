@@ -10,7 +10,7 @@ from caravel.protocol.limits import MIB
 from caravel.protocol.transfer_limits import MIN_WINDOW_SIZE
 from caravel.transport.flow_control.grant_window import GrantWindow
 from caravel.transport.flow_control.link_meter import LinkMeter
-from caravel.worker.data.object_fetch import ObjectFetch
+from caravel.worker.data.object_fetch import Transfer
 from caravel.worker.data.relay_tree import RelayTree
 from caravel.worker.data.send_window import SendWindow
 
@@ -55,7 +55,7 @@ def test_link_rate_ignores_idle_time_slow_sources_and_bursts(rate):
 def test_fetch_window_admits_more_sources_only_while_the_link_idles():
     meter = LinkMeter()
     window = GrantWindow(meter)
-    fetches = [ObjectFetch(None, None, index, index, MIB, source=index // 2) for index in range(40)]
+    fetches = [Transfer(None, index // 2, 0, index, index, MIB, MIB) for index in range(40)]
     for fetch in reversed(fetches):
         window.add_flow(fetch)
     for step in range(1, 6):
