@@ -1,12 +1,14 @@
 """Link probes between data planes, on real sockets."""
 
 import asyncio
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
 from caravel.protocol.limits import MIB
 from caravel.protocol.speeds import LINK_DIRECTIONS, ProbeLink
+from caravel.transport import bulk_endpoint
 from caravel.worker.speeds import link_probes
 from caravel.worker.speeds.link_probes import LinkProbes
 from tests.data_support import run_in_event_loop, start_nodes
@@ -61,3 +63,24 @@ async def test_one_peer_gives_no_rate(tmp_path, monkeypatch):
     async with start_nodes(tmp_path, 3) as nodes:
         nodes[2].close()
         assert await measure_rates(nodes, "downlink") == []
+
+
+@pytest.mark.parametrize("direction", LINK_DIRECTIONS)
+@run_in_event_loop
+async def test_peer_that_is_still_connecting_does_not_prevent_a_rate(
+    tmp_path, monkeypatch, direction
+):
+    connectors = iter([lambda *_: Mock(), *[bulk_endpoint.BulkConnector] * 2])
+    monkeypatch.setattr(bulk_endpoint, "BulkConnector", lambda *x: next(connectors)(*x))
+    async with start_nodes(tmp_path, 4) as nodes:
+        assert len(await measure_rates(nodes, direction)) == 1
+
+
+@run_in_event_loop
+async def test_unexpected_error_ends_only_the_probe(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(link_probes, "_read_interface_sizes", Mock(side_effect=ValueError("row")))
+    async with start_nodes(tmp_path, 3) as nodes:
+        descriptor_count = psutil.Process().num_fds()
+        assert await measure_rates(nodes, "uplink") == []
+        await wait_until_async(lambda: psutil.Process().num_fds() <= descriptor_count)
+    assert "ValueError: row" in caplog.text

@@ -5,6 +5,8 @@ the machine, so a busy link is not slow.
 """
 
 import asyncio
+import contextlib
+import logging
 import time
 from collections.abc import Callable
 
@@ -15,6 +17,8 @@ from caravel.protocol.limits import KIB
 from caravel.protocol.speeds import MIN_PROBE_PEER_COUNT, LinkDirection, ProbeLink
 from caravel.transport.bulk_endpoint import BulkEndpoint
 from caravel.transport.bulk_stream import BulkHandler, BulkStream
+
+logger = logging.getLogger(__name__)
 
 CONNECT_TIMEOUT_S = 2.0
 RAMP_UP_S = 0.05  # For TCP's slow start, and for the burst that a traffic shaper allows.
@@ -48,7 +52,13 @@ class _ProbeEnd:
         self._target = memoryview(bytearray(0 if is_sending else len(_BODY)))
 
     def get_delivered_size(self) -> int:
-        return self._transferred_size - (self.stream.get_queued_size() if self._is_sending else 0)
+        """A stream that has sent nothing may have no socket yet."""
+        if self._is_sending and self._transferred_size:
+            return self._transferred_size - self.stream.get_queued_size()
+        return self._transferred_size
+
+    def is_open(self) -> bool:
+        return self._has_header and not self.stream.is_closed
 
     def handle_header(self, header: bytes, body_size: int) -> None:
         if body_size > len(self._target):
@@ -110,35 +120,48 @@ class LinkProbes:
             self._task = asyncio.create_task(self._run_probe(request, on_rate))
 
     async def _run_probe(self, request: ProbeLink, on_rate: Callable[[int], None]) -> None:
-        direction, peer_ids, rate = request.direction, request.peer_ids, 1
-        answers = asyncio.Semaphore(0)
-        ends = [_ProbeEnd(direction == "uplink", answers.release) for _ in peer_ids]
-        for end, peer_id in zip(ends, peer_ids, strict=True):
-            address, header = get_worker_address(peer_id), _FIRST_HEADERS[direction]
-            end.stream = self._endpoint.open_stream(address, peer_id, header, end)
-
-        def read_sizes() -> dict[str, int]:
-            """Some drivers update their counters rarely, so the streams are counted too."""
-            stream_size = sum([end.get_delivered_size() for end in ends])
-            return {"": stream_size, **_read_interface_sizes(direction)}
-
+        """The leader repeats a probe that has no result. An uncaught error would end the worker."""
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                for _ in range(MIN_PROBE_PEER_COUNT):
-                    await answers.acquire()
-            await asyncio.sleep(RAMP_UP_S)
-            for _ in range(MAX_INTERVAL_COUNT):
-                start_time, start_sizes = time.monotonic(), read_sizes()
-                await asyncio.sleep(INTERVAL_S)
-                sizes = [size - start_sizes.get(name, size) for name, size in read_sizes().items()]
-                rate = max(rate, int(max(sizes) / (time.monotonic() - start_time)))
-                if rate > request.sufficient_rate:
-                    break
-            is_valid = sum([not end.stream.is_closed for end in ends]) >= MIN_PROBE_PEER_COUNT
-        except OSError:  # Including the timeout. The leader asks again.
-            is_valid = False
-        finally:
-            for end in ends:
-                end.stream.close()
-        if is_valid:
-            on_rate(rate)
+            with contextlib.ExitStack() as streams:
+                ends = await self._connect_peers(request, streams)
+                rate = await _measure_rate(request, ends)
+                if sum([end.is_open() for end in ends]) >= MIN_PROBE_PEER_COUNT:
+                    on_rate(rate)
+        except TimeoutError:
+            logger.info("too few of peer_ids=%s answered a link probe", request.peer_ids)
+        except Exception:
+            logger.exception("a link probe with peer_ids=%s failed", request.peer_ids)
+
+    async def _connect_peers(
+        self, request: ProbeLink, streams: contextlib.ExitStack
+    ) -> list[_ProbeEnd]:
+        """Return once enough peers have answered. The others may still be connecting."""
+        answers, header = asyncio.Semaphore(0), _FIRST_HEADERS[request.direction]
+        ends = [_ProbeEnd(request.direction == "uplink", answers.release) for _ in request.peer_ids]
+        for end, peer_id in zip(ends, request.peer_ids, strict=True):
+            end.stream = self._endpoint.open_stream(
+                get_worker_address(peer_id), peer_id, header, end
+            )
+            streams.callback(end.stream.close)
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            for _ in range(MIN_PROBE_PEER_COUNT):
+                await answers.acquire()
+        return ends
+
+
+async def _measure_rate(request: ProbeLink, ends: list[_ProbeEnd]) -> int:
+    def read_sizes() -> dict[str, int]:
+        """Some drivers update their counters rarely, so the streams are counted too."""
+        stream_size = sum([end.get_delivered_size() for end in ends])
+        return {"": stream_size, **_read_interface_sizes(request.direction)}
+
+    rate = 1  # 0 would mean that it is unmeasured.
+    await asyncio.sleep(RAMP_UP_S)
+    for _ in range(MAX_INTERVAL_COUNT):
+        start_time, start_sizes = time.monotonic(), read_sizes()
+        await asyncio.sleep(INTERVAL_S)
+        sizes = [size - start_sizes.get(name, size) for name, size in read_sizes().items()]
+        rate = max(rate, int(max(sizes) / (time.monotonic() - start_time)))
+        if rate > request.sufficient_rate:
+            break
+    return rate
