@@ -91,21 +91,13 @@ class _PlanningTable(RunTable):
                     self.plan_restores(command)
 
 
-class RunDriver:
+class TableDriver:
     """A holder stores its outputs unless `evicted_indices` has them. `copies` is by worker."""
 
-    def __init__(self, inputs, names=None, **template_fields):
-        self.context = ApplyContext(lambda receipts, blob_ids: bool(receipts) or not blob_ids)
+    def __init__(self, context):
+        self.context = context
         self.table = _PlanningTable(self)
         self.evicted_indices, self.copies, self.silent_ids = set(), {}, set()
-        self.header = RunHeader(generate_run_id(0), None, "user", 0)
-        names = names or ["function"] * len(inputs)
-        plan = build_plan(inputs, [build_template(name, **template_fields) for name in names])
-        self.table.add_run(self.header, plan)
-        self.record = self.get_active_run().record
-
-    def get_active_run(self):
-        return self.table.runs[self.header.run_id]
 
     def build_survey(self, run):
         survey = Survey(run.record.outputs.copy(), unanswered_ids=set(self.silent_ids))
@@ -117,6 +109,19 @@ class RunDriver:
                 or (output and output.holder == worker_id and index not in self.evicted_indices)
             }
         return survey
+
+
+class RunDriver(TableDriver):
+    def __init__(self, inputs, names=None, **template_fields):
+        super().__init__(ApplyContext(lambda receipts, blob_ids: bool(receipts) or not blob_ids))
+        self.header = RunHeader(generate_run_id(0), None, "user", 0)
+        names = names or ["function"] * len(inputs)
+        plan = build_plan(inputs, [build_template(name, **template_fields) for name in names])
+        self.table.add_run(self.header, plan)
+        self.record = self.get_active_run().record
+
+    def get_active_run(self):
+        return self.table.runs[self.header.run_id]
 
     def apply_command(self, command_type, worker_id, *fields):
         self.context.log_index += 1

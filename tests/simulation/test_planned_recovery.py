@@ -7,6 +7,7 @@ import pytest
 from caravel.protocol.limits import MIB
 from caravel.store.leader import lineage_copies
 from tests.faults.harness.graphs import build_chain, build_k_means, build_reduction, build_stencil
+from tests.simulation.data_plane import FakeSpillDisk
 from tests.simulation.system_scenario import patch_global_state
 from tests.simulation.test_fair_sharing import start_fault_free_system, submit_run
 
@@ -159,3 +160,21 @@ def test_copies_are_released_and_go_to_another_machine(system):
 def test_output_that_is_cheap_to_recompute_gets_no_copy(system, shape, output_size):
     IterativeRun(system, shape, output_size).measure_remaining_s()
     assert not system.shard.get_leaders()[0].application.gateway.lineage_copies.copied_size
+
+
+def test_recomputed_loads_wait_for_memory_as_those_of_a_new_run_do(system, monkeypatch):
+    shape, spilled_sizes, allocate_file = [[]], [], FakeSpillDisk.allocate_file
+
+    def record_spill(disk, size):
+        spilled_sizes.append(size)
+        return allocate_file(disk, size)
+
+    monkeypatch.setattr(FakeSpillDisk, "allocate_file", record_spill)
+    for _ in range(200):
+        shape += [[], [len(shape) - 1, len(shape)]]
+    run = IterativeRun(system, shape, 50 * MIB, duration_s=0.01)
+    run.wait_for_share(0.9)
+    for worker in system.list_live_workers():
+        run.replace_worker(worker)
+    run.measure_remaining_s()
+    assert len(spilled_sizes) < 10

@@ -135,9 +135,10 @@ def test_entries_of_version_2_restore_one_output_per_report():
     assert sorted(run.record.assignments) == [2, 3]
 
 
-def test_only_a_chained_restore_starts_without_a_claim():
+@pytest.mark.parametrize("has_exited", [False, True])
+def test_restore_of_a_join_claims_its_start_only_if_the_holder_may_return(has_exited):
     run = commit_all_but_last(TREE)
-    run.table.release_worker("w1", True)
+    run.table.release_worker("w1", has_exited)
     for task_index in 0, 1:
         assert run.claim_task("w2", task_index).must_claim_start
         [spec] = run.commit_task("w2", task_index).specs
@@ -145,4 +146,4 @@ def test_only_a_chained_restore_starts_without_a_claim():
     assert run.claim_task("w3", 3).must_claim_start
     run.commit_task("w2", 2)
     [join_spec] = run.commit_task("w3", 3).specs
-    assert join_spec.must_claim_start
+    assert join_spec.must_claim_start != has_exited

@@ -24,6 +24,7 @@ from caravel.protocol.worker_messages import (
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader
 from caravel.store.runs.table import RunTable
+from tests.run_driver import TableDriver
 
 ROOT, LEFT, RIGHT, JOIN = range(4)
 RECEIPTS = [BlobReceipt(0, 0, 0)]
@@ -34,10 +35,9 @@ def compile_diamond(**options):
     return compile_keyed_graph(graph, "d", **options).plan
 
 
-class DiamondRun:
+class DiamondRun(TableDriver):
     def __init__(self, finish_branches=False, **options):
-        self.context = ApplyContext(lambda receipts, blob_ids: bool(receipts))
-        self.table = RunTable(self.context)
+        super().__init__(ApplyContext(lambda receipts, blob_ids: bool(receipts)))
         self.header = RunHeader(generate_run_id(0), None, "user", 0, finish_branches)
         self.table.add_run(self.header, compile_diamond(**options))
         self.record = self.table.runs[self.header.run_id].record
@@ -175,7 +175,7 @@ def test_wrong_suspicion_does_not_fail_a_nondeterministic_run():
     run.commit_task("w1", ROOT)
     run.commit_task("w2", LEFT)
     run.table.release_worker("w2")
-    assert [handle[0] for handle in run.list_unowned_handles()] == [LEFT]
+    assert run.table.runs[run.header.run_id].ownership.directed_indices == {LEFT}
     run.commit_task("w1", LEFT, b"other", is_restore=True)
     run.commit_task("w1", RIGHT)
     run.commit_task("w1", JOIN)
@@ -188,7 +188,7 @@ def test_mismatch_below_an_early_restore_fails_only_a_waiting_run(is_reported):
     run.commit_task("w1", ROOT)
     run.commit_task("w2", LEFT)
     run.table.release_worker("w2")
-    run.apply_command(ClaimTasks, "w3", run.list_unowned_handles())
+    run.apply_command(ClaimTasks, "w3", [(LEFT, run.record.epochs[LEFT])])
     run.commit_task("w1", RIGHT)
     # The join becomes ready when the first mismatch ends the early restore.
     for _ in range(1 + limits.MAX_MISMATCHED_RESTORE_COUNT):

@@ -249,6 +249,9 @@ class ReplicaEndpoints:
             "store_queued_commands": len(leader.batcher.queued_commands) if leader else 0,
             "store_runs_refused_total": leader.admission.refusal_count if leader else 0,
             "store_workers_suspected_total": leader.workers.suspicion_count if leader else 0,
+            "store_lineage_copy_bytes_total": (
+                leader.workers.lineage_copies.copied_size if leader else 0
+            ),
         }
         usage_values = await self._collect_usage_values() if leader else []
         return NodeMetrics(values, status.health_problem, labelled_values=usage_values)

@@ -4,7 +4,12 @@ import math
 from collections.abc import Iterable
 
 from caravel.protocol.identifiers import WorkerId, get_cpu_type
-from caravel.store.runs.holders import is_output_lost, move_output, redirect_to_copy
+from caravel.store.runs.holders import (
+    has_holder_exited,
+    is_output_lost,
+    move_output,
+    redirect_to_copy,
+)
 from caravel.store.runs.record import Assignment
 from caravel.store.runs.run import ActiveRun
 
@@ -117,10 +122,15 @@ def unblock_readers(run: ActiveRun, task_index: int, owner: WorkerId | None) -> 
 
 
 def mark_chained_restores(run: ActiveRun, task_indices: list[int]) -> None:
-    """A restore whose owner has just computed its only input starts without a further claim."""
+    """A restore whose owner has just computed its last input may start without a further claim.
+
+    That of a join needs the claim only if a returning holder could still cancel it.
+    """
     for index in task_indices:
-        faults = run.record.fault_counts.get(index)
-        is_chained = run.record.outputs[index] and run.graph.count_inputs(index) == 1
+        faults, output = run.record.fault_counts.get(index), run.record.outputs[index]
+        is_chained = output and run.graph.count_inputs(index) == 1
+        if output and run.context.rules.version >= 5:
+            is_chained = is_chained or not output.holder or has_holder_exited(run, output.holder)
         if is_chained and not (faults and faults.loss_count):
             assignment = run.record.assignments[index]
             assignment.is_started = assignment.was_started = True

@@ -284,7 +284,7 @@ class Dispatcher:
             self.short_tasks.record_output(spec, output)
         is_restore = spec.expected_digest is not None
         if output.inline_data is None or task.run.output_sizes:
-            stored_size = 0 if spec.is_durable or is_restore else output.size
+            stored_size = 0 if spec.is_durable else output.size
             state.outputs.set_output_size(task.run, spec.task_index, stored_size)
         if not is_batched:
             task.finished_at = self._host.get_time()

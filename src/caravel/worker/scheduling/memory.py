@@ -21,8 +21,8 @@ FRONTIER_WINDOW_SHARE = 0.5
 
 
 def _is_deferrable(task: LocalTask) -> bool:
-    """Retries, restores and the tasks that waited for a restore are already late."""
-    return not task.is_pinned and task.spec.expected_digest is None and task.missing_indices is None
+    """Retries and the tasks that waited for a restore are already late."""
+    return not task.is_pinned and task.missing_indices is None
 
 
 def _measure_earlier_outputs(task: LocalTask) -> int:
@@ -146,6 +146,8 @@ class OutputBudget:
         if run.stored_size + growth_size <= allowed_size:
             return True
         earlier_size = _measure_earlier_outputs(task)
+        if task.spec.expected_digest is not None:  # The later outputs may all wait for a restore.
+            return earlier_size + growth_size <= allowed_size
         if not earlier_size:
             # By one output only: moved tasks can arrive in descending order.
             return run.stored_size <= allowed_size

@@ -1,5 +1,6 @@
 """The estimates and the task order of one run."""
 
+import heapq
 import itertools
 import time
 from collections import Counter
@@ -71,7 +72,14 @@ class RunHints:
         self._returned_indices: dict[int, list[int]] = {}  # By the task that returned them.
         self._later_indices = self._iterate_sequential_order()
         self._frontier_index = 0
+        self._restores: list[tuple[float, int]] = []  # A heap of positions and task indices.
         self.add_new_tasks()
+        for task_index in filter(run.record.outputs.__getitem__, run.record.assignments):
+            self.add_restore(task_index)
+
+    def add_restore(self, task_index: int) -> None:
+        """Call this whenever a worker gets the restore, which may then wait for memory."""
+        heapq.heappush(self._restores, (self.positions.get(task_index, task_index), task_index))
 
     def add_new_tasks(self) -> None:
         """Cover the tasks and templates that the run has gained."""
@@ -259,8 +267,13 @@ class RunHints:
         return MemoryNeed(self._find_frontier_index(), self._required_size // max(worker_count, 1))
 
     def _find_frontier_index(self) -> int:
-        """Return the first ready task that has never committed, in amortized constant time."""
+        """Return the first owned restore, or else the first ready task that has never committed."""
         record = self.run.record
+        while self._restores:
+            task_index = self._restores[0][1]
+            if (assignment := record.assignments.get(task_index)) and assignment.owner:
+                return task_index
+            heapq.heappop(self._restores)
         while self._frontier_index >= 0 and record.outputs[self._frontier_index]:
             self._frontier_index = next(self._later_indices, -1)
         if self._frontier_index in record.assignments:

@@ -123,6 +123,8 @@ class ShardHints:
             spec.position = hints.positions.get(index)
             spec.is_nested = run.record.header.parent_run_id is not None
             spec.stage = index * hints.stages_per_task - hints.heights[index]
+            if spec.expected_digest is not None:
+                hints.add_restore(index)
             if hints.is_chained[index] and spec.expected_digest is None:
                 spec.successor_probability = 1.0
             else:
