@@ -88,7 +88,7 @@ def create_cluster(monkeypatch):
         pytest.param([0.7] + [1] * 19, set(), id="small difference"),
         pytest.param([0.3] * 19 + [1], set(), id="fast outlier"),
         pytest.param([0.17] + [0.3] * 19, set(), id="saturated machine"),
-        pytest.param([0.5, 0.1, 0.4, 0.2, 0.3] + [1] * 15, {1, 3}, id="a tenth at most"),
+        pytest.param([0.5, 0.1, 0.4, 0.2, 0.3] + [1] * 35, {1, 3}, id="a twentieth at most"),
     ],
 )
 def test_cpu_is_slow_only_relative_to_its_peers(create_cluster, cpu_speeds, expected_indices):
@@ -115,6 +115,14 @@ def test_recovery_needs_a_margin_and_time(create_cluster):
         cluster.report_speed(0, cpu_speed=cpu_speed)
         cluster.run_for(duration_s)
         assert len(cluster.get_verdicts()) == is_slow
+
+
+def test_only_a_much_slower_worker_replaces_one_at_the_limit(create_cluster):
+    cluster = create_cluster(10)
+    for index, cpu_speed, expected_index in (0, 0.5, 0), (1, 0.35, 0), (1, 0.2, 1):
+        cluster.report_speed(index, cpu_speed=cpu_speed)
+        cluster.run_for(1)
+        assert list(cluster.get_verdicts()) == [expected_index]
 
 
 def test_worker_is_not_slow_once_its_fast_peers_have_left(create_cluster):
@@ -174,7 +182,7 @@ def test_link_is_never_slow_without_two_other_hosts(create_cluster, host_count):
 
 
 def test_new_leader_keeps_a_verdict_that_still_holds(create_cluster):
-    cluster = create_cluster(20)
+    cluster = create_cluster(40)
     comparison = cluster.gateway.speeds = type(cluster.gateway.speeds)()
     cluster.speeds[0] = WorkerSpeed(1.0, FAST_RATE, SLOW_RATE, slow_resources=("uplink",))
     cluster.speeds[1] = WorkerSpeed(1.0, FAST_RATE, FAST_RATE, slow_resources=("cpu",))

@@ -56,8 +56,9 @@ class Machine:
         pytest.param({"nice": 70, "system": 20, "softirq": 10}, 8, 1, id="dense tiles"),
         pytest.param({"user": 5, "nice": 5, "softirq": 90}, 4, 0.95, id="busy link"),
         pytest.param({"nice": 5, "iowait": 90}, 4, 1, id="tasks that wait for I/O"),
-        pytest.param({"nice": 20, "steal": 30}, 4, 0.4, id="steal time"),
-        pytest.param({"steal": 1}, 4, 0.6, id="steal time at the least demand"),
+        pytest.param({"nice": 40, "steal": 60}, 4, 0.4, id="steal time"),
+        pytest.param({"nice": 10, "steal": 10}, 4, 0.9, id="steal time of waiting tasks"),
+        pytest.param({"nice": 10, "steal": 15}, 1, 0.4, id="steal time of one busy slot"),
         pytest.param({"user": 60, "nice": 10}, 4, 1, id="neighbor beside idle cores"),
         pytest.param({"user": 60, "nice": 40}, 8, 0.4, id="neighbor of a busy worker"),
         pytest.param({"user": 60, "nice": 25}, 4, 0.7, id="neighbor beside few idle cores"),
@@ -71,6 +72,21 @@ def test_cpu_speed_follows_the_kernel_counters(
     machine = Machine(tmp_path, monkeypatch, slot_count)
     assert machine.measure_speed(**percentages) == pytest.approx(expected_speed)
     assert machine.measure_speed() == 1
+
+
+def test_slow_worker_keeps_its_loss_while_its_spin_is_stolen_from(tmp_path, monkeypatch):
+    machine = Machine(tmp_path, monkeypatch)
+    machine.measure_speed(nice=40, steal=60)
+    assert machine.measure_speed(10, is_slow=True, nice=1, steal=2) < 0.5
+    assert machine.limit == "steal time"
+    assert machine.measure_speed(5, is_slow=True, nice=3) == 1
+
+
+def test_malformed_counters_keep_the_last_speed(tmp_path, monkeypatch):
+    machine = Machine(tmp_path, monkeypatch)
+    machine.measure_speed(nice=40, steal=60)
+    (tmp_path / "proc/stat").write_text("cpu  1\nctxt 5\n")
+    assert machine.meter.measure_speed(False) == (pytest.approx(0.4), "steal time")
 
 
 def test_neighbor_still_counts_once_the_tasks_have_left(tmp_path, monkeypatch):
@@ -108,7 +124,7 @@ def test_idle_worker_reads_its_quota_rarely_and_survives_an_error(tmp_path, monk
 def test_worker_with_all_cores_reads_their_total(tmp_path, monkeypatch):
     machine = Machine(tmp_path, monkeypatch)
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(CORE_COUNT + 1)))
-    assert machine.measure_speed(3, nice=20, steal=30) == pytest.approx(0.4)
+    assert machine.measure_speed(3, nice=40, steal=60) == pytest.approx(0.4)
 
 
 @pytest.mark.parametrize("is_slow", [False, True])
@@ -118,7 +134,7 @@ def test_only_a_worker_that_is_slow_from_steal_time_spins(tmp_path, monkeypatch,
     machine.measure_speed(1, is_slow, nice=20, **{cause: 60})
     expected_count = 1000 * PROBE_DURATION_S if is_slow and cause == "steal" else 0
     assert machine.clock.step_count == pytest.approx(expected_count, abs=1)
-    machine.measure_speed(3, is_slow, nice=5)
+    machine.measure_speed(5, is_slow, nice=5)
     step_count = machine.clock.step_count
     machine.measure_speed(3, is_slow)
     assert machine.clock.step_count == step_count

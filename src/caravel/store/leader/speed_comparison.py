@@ -35,7 +35,10 @@ MAX_CPU_FACTOR = 20.0
 CONFIRMATION_COUNT = 3
 RECOVERY_COUNT = 10
 MIN_GROUP_SIZE = 3
-MAX_SLOW_WORKER_SHARE = 0.1  # But at least one worker.
+# But at least one worker. On shared hosts the limit is always reached, so it is capacity lost.
+MAX_SLOW_WORKER_SHARE = 0.05
+# At that limit, a slow worker's share of its threshold counts this much, as each swap moves tasks.
+INCUMBENT_WEIGHT = 0.8
 REFERENCE_RATE_COUNT = 8  # With fewer rates, unmeasured links are probed to get a median.
 SUFFICIENT_RATE_FACTOR = 1.5  # Times the threshold: the rate at which a probe can end.
 PROBE_PEER_COUNT = 4
@@ -124,7 +127,8 @@ class _GroupComparison:
             resources = record.speed.slow_resources
             is_confirmed = record.slow_count >= CONFIRMATION_COUNT or shares.keys() != {"cpu"}
             if shares and (resources or is_confirmed):  # A probe has confirmed a slow link.
-                candidates.append((min(shares.values()), record, tuple(shares)))
+                weight = INCUMBENT_WEIGHT if resources else 1.0
+                candidates.append((weight * min(shares.values()), record, tuple(shares)))
             elif resources and record.healthy_count < RECOVERY_COUNT:
                 candidates.append((1.0, record, resources))
             elif resources:

@@ -1,6 +1,6 @@
 """Measures the share of a core per slot that this worker's tasks can get.
 
-No term depends on the tasks, so an idle worker is comparable with a busy one.
+No term uses a task's duration, so a dense tile or a wait for I/O is not slowness.
 """
 
 import contextlib
@@ -19,7 +19,8 @@ from caravel.worker.data.clock import Clock
 
 SAMPLE_COUNT = 3  # The median ignores one pause, however long.
 # An idle machine has no steal time. So a worker that is slow because of it spins this long in each
-# sample, until it has recovered.
+# sample, and keeps its loss while the spin is stolen from, less `STEAL_LOSS_DECAY` per 3 samples.
+STEAL_LOSS_DECAY = 0.02
 PROBE_DURATION_S = 0.1
 MIN_PROBED_STEAL_SHARE = 0.1
 # Neighbors delay tasks only while the cores are nearly saturated. Between these shares of idle
@@ -51,10 +52,9 @@ class CoreTimes(NamedTuple):
         ramp_width = UNSATURATED_IDLE_SHARE - SATURATED_IDLE_SHARE
         return min(max((UNSATURATED_IDLE_SHARE - idle_share) / ramp_width, 0.0), 1.0)
 
-    def compute_steal_share(self) -> float:
+    def compute_steal_share(self, min_requested_count: float) -> float:
         """Return the share of the requested time that the hypervisor has withheld."""
-        requested_count = sum(self) - self.idle - self.iowait
-        return self.steal / max(requested_count, PROBE_DURATION_S / CLOCK_TICK_S)
+        return self.steal / max(sum(self) - self.idle - self.iowait, min_requested_count, 1)
 
     def compute_neighbor_share(self) -> float:
         """Return the share of the cores that processes of a higher priority have used.
@@ -96,23 +96,28 @@ class CpuMeter:
         self._quota, self._quota_read_at = math.inf, -math.inf
         self._cores: set[int] = set()  # Of `_times`.
         self._times = CoreTimes()
-        self._samples = deque[tuple[float, CpuLimit | None]]([(1.0, None)] * SAMPLE_COUNT)
-        self._steal_shares = deque([0.0], maxlen=SAMPLE_COUNT)
+        self._samples = deque[tuple[float, CpuLimit | None]](
+            [(1.0, None)] * SAMPLE_COUNT, SAMPLE_COUNT
+        )
+        self._steal_shares = deque([0.0], maxlen=SAMPLE_COUNT)  # Of the requested time.
+        self._steal_losses = deque([0.0], maxlen=SAMPLE_COUNT)
         self._probe_end_time = self._neighbor_loss = 0.0
 
     def measure_speed(self, is_slow: bool) -> tuple[float, CpuLimit | None]:
         now = self._clock.get_time()
         if is_slow or self._is_busy() or now >= self._quota_read_at + IDLE_QUOTA_INTERVAL_S:
-            with contextlib.suppress(OSError):  # For example, no file descriptor is free.
+            with contextlib.suppress(
+                OSError, ValueError
+            ):  # For example, no file descriptor is free.
                 self._quota, self._quota_read_at = get_cpu_quota(self._root), now
-        self._samples.popleft()
-        self._samples.append(self._take_sample())
-        if is_slow and max(self._steal_shares) > MIN_PROBED_STEAL_SHARE:
+        with contextlib.suppress(OSError, ValueError):  # A hint must not end the worker.
+            self._samples.append(self._take_sample(is_slow))
+        if is_slow and max(self._steal_losses) > MIN_PROBED_STEAL_SHARE:
             self._probe_end_time = now + PROBE_DURATION_S
             self._spin_event_loop()
         return sorted(self._samples, key=lambda sample: sample[0])[SAMPLE_COUNT // 2]
 
-    def _take_sample(self) -> tuple[float, CpuLimit | None]:
+    def _take_sample(self, is_slow: bool) -> tuple[float, CpuLimit | None]:
         cores = os.sched_getaffinity(0)
         times, interval_times = _read_core_times(self._stat_descriptor, cores), CoreTimes()
         if cores == self._cores:  # `iowait` can decrease.
@@ -123,17 +128,26 @@ class CpuMeter:
         max_loss = 1 - min(max(free_count / needed_count, MIN_FREE_CORE_SHARE), 1.0)
         earlier_loss = min(self._neighbor_loss - NEIGHBOR_LOSS_DECAY, max_loss)
         self._neighbor_loss = max(earlier_loss, interval_times.compute_saturation() * max_loss)
-        self._steal_shares.append(interval_times.compute_steal_share())
         shares: dict[CpuLimit, float] = {
             "other processes": 1 - self._neighbor_loss,
             "cgroup quota": self._quota / needed_count,
-            "steal time": 1 - self._steal_shares[-1],
+            "steal time": 1 - self._measure_steal_loss(interval_times, needed_count, is_slow),
             "stalls": 1 - self._take_stalled_share(),
         }
         # Steal time also makes timers late, so those two overlap, as do the other two.
         speed = min(shares["other processes"], shares["cgroup quota"])
         speed *= min(shares["steal time"], shares["stalls"])
         return speed, min(shares, key=shares.__getitem__) if speed < 1 else None
+
+    def _measure_steal_loss(self, times: CoreTimes, needed_count: int, is_slow: bool) -> float:
+        """Tasks that mostly wait lose little, so the share is of at least a core per slot."""
+        loss = times.compute_steal_share(sum(times) * needed_count / len(self._cores))
+        self._steal_shares.append(times.compute_steal_share(PROBE_DURATION_S / CLOCK_TICK_S))
+        if is_slow:
+            earlier_loss = max(self._steal_losses) - STEAL_LOSS_DECAY
+            loss = max(loss, min(earlier_loss, max(self._steal_shares)))
+        self._steal_losses.append(loss)
+        return loss
 
     def _spin_event_loop(self) -> None:
         if self._clock.get_time() < self._probe_end_time:
