@@ -93,7 +93,7 @@ class HeapMonitor:
     def __init__(self, memory_share: int) -> None:
         self.is_trim_pending = False
         self.grown_size = 0  # Since the fork, in whole MiB so that it rarely changes.
-        self._growth_limit = min(
+        self.growth_limit = min(
             max(memory_share, MIN_EXECUTOR_GROWTH_LIMIT), MAX_EXECUTOR_GROWTH_LIMIT
         )
         self._retained_size = min(memory_share, MIN_EXECUTOR_GROWTH_LIMIT)
@@ -144,7 +144,7 @@ class HeapMonitor:
         self.grown_size = max(size - self._initial_size, 0) // MIB * MIB
         if self._size_limit is None:
             # The first task's imports and caches are no leak: a replacement would repeat them.
-            self._size_limit = size + self._growth_limit
+            self._size_limit = size + self.growth_limit
         if size > self._size_limit:
             gc.collect()
             self.trim_heap()

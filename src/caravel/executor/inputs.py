@@ -12,6 +12,7 @@ from caravel.executor.mapped_bytes import MappedBytes
 from caravel.executor.mappings import AlignedMapping, has_address_space_limit
 from caravel.protocol.executor_messages import DataSource, FileRange
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MIN_EXECUTOR_GROWTH_LIMIT
+from caravel.serialization.task_state.buffers import private_mappings
 from caravel.serialization.values import BUFFER_ALIGNMENT, deserialize_value, is_aligned_bytes
 
 _MADV_POPULATE_WRITE = 23
@@ -101,8 +102,8 @@ class InputReader:
         self._detached_mappings: list[_PrivateMapping] = []
         _readers.add(self)
 
-    def load_value(self, source: DataSource, is_shared: bool = False) -> Any:
-        if isinstance(source, bytes):
+    def load_value(self, source: DataSource | memoryview, is_shared: bool = False) -> Any:
+        if not isinstance(source, FileRange):
             return deserialize_value(source, is_shared)
         if source.size <= MAX_COPIED_INPUT_SIZE:
             return deserialize_value(self._copy_range(source), is_shared)
@@ -110,6 +111,16 @@ class InputReader:
         if is_aligned_bytes(mapping.get_view(source)):
             return mapping.create_bytes(source)
         return deserialize_value(mapping.create_view(source), is_shared)
+
+    def load_private_value(self, source: DataSource | memoryview) -> Any:
+        """Load a shared input that may outlive its task, with the alignment of `load_value`."""
+        if not isinstance(source, FileRange) or source.size <= MAX_COPIED_INPUT_SIZE:
+            return self.load_value(source, is_shared=True)
+        copy = mmap.mmap(-1, source.size, mmap.MAP_PRIVATE)
+        private_mappings.add(copy)
+        mapping, source = self._map_range(source)
+        copy[:] = mapping.get_view(source)
+        return deserialize_value(memoryview(copy), is_shared=True)
 
     def read_input(self, source: DataSource) -> memoryview:
         if isinstance(source, bytes):

@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import functools
 import socket
 import sys
 from collections.abc import Callable, Sequence
@@ -84,7 +85,7 @@ class Executor:
         self._reader = InputReader(arena_descriptor)
         self._writer = OutputWriter(arena_descriptor)
         self.functions = FunctionCache(self._reader.copy_data)
-        self._arguments = ArgumentCache()
+        self._arguments = ArgumentCache(self.heap.growth_limit // 2)
         self._standard_streams = sys.stdout, sys.stderr
         self._standard_input = sys.stdin
         self._process_state = process_state
@@ -338,6 +339,7 @@ class Executor:
                 payload_size += literal.size
         if payload_size:
             self.heap.prepare_heap(payload_size)
+        self._arguments.start_task()
         with ClassScope():
             values = self._load_inputs(task)
             if not task.literals:
@@ -348,14 +350,20 @@ class Executor:
 
     def _load_inputs(self, task: ExecuteTask) -> list[object]:
         values: list[object] = []
-        for source in task.inputs:
-            is_shared = len(values) in task.shared_input_positions
-            if isinstance(source, int):
-                value = deserialize_value(self._channel.read_bytes(source), is_shared)
+        for position, item in enumerate(task.inputs):
+            is_shared = position in task.shared_input_positions
+            source = self._channel.read_bytes(item) if isinstance(item, int) else item
+            if is_shared and task.input_digests[position]:
+                value = self._arguments.load_value(
+                    (task.run_id, task.function_key, task.input_digests[position]),
+                    functools.partial(self._reader.load_private_value, source),
+                    functools.partial(self._reader.load_value, source, is_shared),
+                    source.size if isinstance(source, FileRange) else len(source),
+                )
             else:
                 value = self._reader.load_value(source, is_shared)
             # Each source is freed at once, so that a wide join needs memory for one copy only.
-            task.inputs[len(values)] = b""
+            task.inputs[position] = b""
             values.append(value)
         return values
 

@@ -43,6 +43,10 @@ class ConstantTable:
         key = self._copy_keys.get(id(value))
         return key[1] if key and key[0]() is value else self._names.get(id(value))
 
+    def has_copies(self) -> bool:
+        """Return whether a loaded value holds a copy that the reader's other values may share."""
+        return bool(self._copies)
+
     def find_loaded_digest(self, value: object) -> bytes | None:
         """Return None unless `value` is this reader's copy of a constant that it lacks."""
         key = self._copy_keys.get(id(value))

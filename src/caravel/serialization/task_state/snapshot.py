@@ -244,6 +244,8 @@ class StateSnapshot(Comparison):
         self.locks: list[object] = []  # Nor is their state, since a copy is always unlocked.
         self.mutable_ids: set[int] = set()
         self.held_ids: set[int] = set()  # Of the callables to which another object refers.
+        # Whether it holds native state, such as a file's position, that no library's pickle covers.
+        self.has_hidden_state = False
         for namespace, name in lookups:
             self.add_lookup(namespace, name)
         for namespace in namespaces:
@@ -262,6 +264,8 @@ class StateSnapshot(Comparison):
                         has_hooks = _has_pickling_hooks(type(value))  # type: ignore[arg-type]
                         pending.append((referents, value if has_hooks else holder))
                         self.held_ids.update(map(id, filter(callable, referents)))
+            if self._opaque_objects and (holder is None or _is_user_class(type(holder))):
+                self.has_hidden_state = True
             if self._opaque_objects and id(holder) not in monitored_ids:
                 monitored_ids.add(id(holder))
                 self.add_fingerprint(PickleMonitor(holder).compute_fingerprint)
