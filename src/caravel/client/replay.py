@@ -154,9 +154,7 @@ class TaskReplay:
         environment_id = template.environment_blob_id
         spec = decode_environment(blobs[environment_id]) if environment_id else EnvironmentSpec()
         function = PrivateFunction(blobs[template.function_blob_id])
-        function.buffer_loaders = [
-            functools.partial(bytearray, blobs[blob_id]) for blob_id in function.literal_blob_ids
-        ]
+        function.set_literals([blobs[blob_id] for blob_id in function.literal_blob_ids])
         return function, spec
 
 

@@ -10,7 +10,7 @@ from caravel.serialization.generators import generator_tracker
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_classes import scope_classes
 from caravel.serialization.task_state.live_state import active, find_constant_table
-from caravel.serialization.task_state.snapshot import StateSnapshot
+from caravel.serialization.task_state.load_snapshot import LoadSnapshot
 
 _MIN_LOAD_TIME_S = 0.001
 # A first load may import modules, and an argument of few tasks is not worth a snapshot.
@@ -24,7 +24,7 @@ _OBJECT_SIZE = 512  # About the memory of a small container, its scalars and its
 class _CachedValue(NamedTuple):
     value: object
     size: int
-    snapshot: StateSnapshot
+    snapshot: LoadSnapshot
     function_state: object  # The value may refer to its objects.
     loaded_generators: list[tuple[int, object]]
     shared_generators: dict[int, object]
@@ -89,7 +89,7 @@ class ArgumentCache:
         table = find_constant_table()
         if scope_classes.get() or shared_state.guarded_views or (table and table.has_copies()):
             return value
-        snapshot = StateSnapshot([value])
+        snapshot = LoadSnapshot([value])
         size += _OBJECT_SIZE * len(snapshot.mutable_ids)
         # A snapshot omits memoized results.
         if snapshot.cached_functions or snapshot.has_hidden_state or size > self._max_size:

@@ -1,6 +1,5 @@
 """Provides the local modules of one environment. They are empty until a function is loaded."""
 
-import functools
 import importlib.machinery
 import importlib.util
 import os
@@ -103,7 +102,7 @@ class Environment:
     def run_setup(self, setup: StoredSetup) -> None:
         """Its globals stay assigned, since it may have given its functions to a library."""
         function = PrivateFunction(setup.function)
-        function.buffer_loaders = [functools.partial(bytearray, item) for item in setup.literals]
+        function.set_literals(setup.literals)
         initializing_module_names.add(setup.name[0])
         try:
             function.import_modules()

@@ -1,15 +1,12 @@
 """The executor's loaded functions. They all belong to one environment."""
 
-import mmap
-import os
-import weakref
+import functools
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from caravel.executor.environment import Environment
-from caravel.executor.mappings import create_memfd
+from caravel.executor.function_literals import FunctionLiterals, map_literals
 from caravel.executor.user_directories import select_temporary_directory
-from caravel.file_system import write_fully
 from caravel.protocol.executor_messages import DataSource, FunctionCode, FunctionKey
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.serialization.arguments.running_task import running_task
@@ -19,23 +16,8 @@ from caravel.serialization.modules.stored_environment import (
     StoredSetup,
     decode_environment,
 )
-from caravel.serialization.task_state.buffers import private_mappings
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.purity import PurityProof
-
-
-class _BufferFile:
-    """A large array of one or more functions. Each load maps it copy-on-write."""
-
-    def __init__(self, data: bytes) -> None:
-        self._descriptor = create_memfd(b"caravel-function")
-        weakref.finalize(self, os.close, self._descriptor)
-        write_fully(self._descriptor, data, 0)
-
-    def map_buffer(self) -> memoryview:
-        mapping = mmap.mmap(self._descriptor, 0, mmap.MAP_PRIVATE)
-        private_mappings.add(mapping)
-        return memoryview(mapping)
 
 
 class FunctionCache:
@@ -50,7 +32,7 @@ class FunctionCache:
         self._functions: dict[BlobId, PrivateFunction] = {}
         self.preloaded_ids: set[BlobId] = set()  # No task has brought their code yet.
         self._run_ids: dict[BlobId, RunId] = {}  # Of each function's last call.
-        self._buffer_files = weakref.WeakValueDictionary[BlobId, _BufferFile]()
+        self._literals = FunctionLiterals(copy_data)
 
     def prepare_function(
         self,
@@ -138,19 +120,12 @@ class FunctionCache:
         context: ActiveContext,
     ) -> None:
         sources = literals[len(literals) - len(function.literal_blob_ids) :]
-        function.buffer_loaders = [
-            self._get_buffer_file(*item).map_buffer
-            for item in zip(function.literal_blob_ids, sources, strict=True)
-        ]
+        own_literals = self._literals.add_literals(function.literal_blob_ids, sources)
+        function.load_literals = functools.partial(map_literals, own_literals)
         import_count = environment.import_count
         function.import_modules()
         if environment.import_count != import_count:
             context.keep_changes()
-
-    def _get_buffer_file(self, blob_id: BlobId, source: DataSource) -> _BufferFile:
-        if (file := self._buffer_files.get(blob_id)) is None:
-            file = self._buffer_files[blob_id] = _BufferFile(self._copy_data(source))
-        return file
 
     def evict_function(self, key: FunctionKey) -> None:
         self._functions.pop(key[0], None)

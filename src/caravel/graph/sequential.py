@@ -163,7 +163,7 @@ def _collect_stored_names(capture: FunctionCapture) -> set[str] | None:
 
 def _create_function(data: bytes, capture: FunctionCapture) -> PrivateFunction:
     function = PrivateFunction(data)
-    function.buffer_loaders = [functools.partial(bytearray, item.data) for item in capture.literals]
+    function.set_literals([item.data for item in capture.literals])
     return function
 
 

@@ -24,6 +24,7 @@ from caravel.serialization.task_state.live_state import (
     deactivate_state,
     get_class_namespace,
 )
+from caravel.serialization.task_state.load_snapshot import LoadSnapshot
 from caravel.serialization.task_state.purity import PurityProof
 from caravel.serialization.task_state.resources import guard_resources
 from caravel.serialization.task_state.shared_caches import GeneratorSearch, SharedCache
@@ -31,15 +32,16 @@ from caravel.serialization.task_state.snapshot import Lookup, StateSnapshot
 from caravel.serialization.task_state.stored_function import decode_function
 from caravel.serialization.values import deserialize_value, load_pickle, serialize_value
 
-BufferLoader = Callable[[], memoryview | bytearray]
-"""Returns a private, writable copy of a literal."""
+LiteralLoader = Callable[[Sequence[int]], list[memoryview]]
+"""Returns a private, writable copy of the literal at each index into `literal_blob_ids`."""
 
 
 class PrivateFunction:
     """Reuses a loaded function until a call has changed its state, and then loads it again."""
 
+    load_literals: LiteralLoader
+
     def __init__(self, data: bytes) -> None:
-        self.buffer_loaders: Sequence[BufferLoader] = ()  # One for each of `literal_blob_ids`.
         self._stored = decode_function(data)
         self._value_data = b"" if self._stored else data
         self.literal_blob_ids = self._stored.literal_blob_ids if self._stored else []
@@ -57,6 +59,10 @@ class PrivateFunction:
         self._cache_searches: dict[object, GeneratorSearch] = {}  # By cached function.
         self._is_reused = False  # Whether the last `prepare_call` needed no load.
         self._purity_proof: PurityProof | None = None
+
+    def set_literals(self, literals: Sequence[bytes | memoryview]) -> None:
+        """Have each load copy them. There is one for each of `literal_blob_ids`."""
+        self.load_literals = lambda indices: [memoryview(bytearray(literals[x])) for x in indices]
 
     def import_modules(self) -> None:
         """Call this first: a submodule's import would replace the parent's global of its name."""
@@ -181,7 +187,7 @@ class PrivateFunction:
             return deserialize_value(self._value_data)
         for name in self._stored.submodule_names:
             importlib.import_module(name)
-        buffers = list(self._load_buffers(self._stored.buffers))
+        buffers = self._load_buffers(self._stored.buffers)
         function, _, instances, generators = load_pickle(self._stored.pickle, buffers)
         self._state.instances = list(instances)
         self._generators = [generators[index][1] for index in self._stored.shared_generator_indices]
@@ -189,24 +195,26 @@ class PrivateFunction:
 
     def _load_buffers(
         self, locations: list[bytes | tuple[int, int, int]]
-    ) -> Iterator[bytearray | memoryview]:
+    ) -> list[bytearray | memoryview]:
         """Equal buffers are stored once, so a range that is in use needs another copy."""
-        copies: dict[int, memoryview] = {}
-        used_sizes: dict[int, int] = {}
-        for location in locations:
-            if isinstance(location, bytes):
-                yield bytearray(location)
-                continue
-            index, start, stop = location
-            if index not in copies or start < used_sizes[index]:
-                copies[index] = memoryview(self.buffer_loaders[index]())
-            used_sizes[index] = stop
-            yield copies[index][start:stop]
+        copied_indices: list[int] = []
+        last_uses: dict[int, tuple[int, int]] = {}  # By literal, its last copy and the used size.
+        ranges = []
+        for index, start, stop in (item for item in locations if not isinstance(item, bytes)):
+            position, used_size = last_uses.get(index, (None, 0))
+            if position is None or start < used_size:
+                position = len(copied_indices)
+                copied_indices.append(index)
+            last_uses[index] = position, stop
+            ranges.append((position, start, stop))
+        copies = self.load_literals(copied_indices) if ranges else []
+        views = (copies[position][start:stop] for position, start, stop in ranges)
+        return [bytearray(item) if isinstance(item, bytes) else next(views) for item in locations]
 
     def _take_snapshot(self, roots: list[object]) -> None:
         state = self._state
         self._roots = [*roots, *state.cached_results]
-        self._snapshot = StateSnapshot(
+        self._snapshot = LoadSnapshot(
             self._roots, self._list_lookups(), state.namespaces, self._list_skipped_ids()
         )
         for lock in self._snapshot.locks:  # The text says whether a task has left it acquired.

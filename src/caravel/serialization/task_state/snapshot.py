@@ -9,6 +9,7 @@ import functools
 import gc
 import itertools
 import operator
+import struct
 import sys
 import threading
 import types
@@ -82,10 +83,8 @@ _TUPLE_ITEMS_OFFSET = tuple.__basicsize__
 # From `fill` to `finger`, the index at which the next `pop` starts its search.
 _SET_HEADER_SIZE = 6 * ctypes.sizeof(ctypes.c_void_p)
 _HAS_DICT_VERSION_TAG = sys.version_info < (3, 14)  # PEP 509: each change of a dict advances it.
-
-_get_array_layout = operator.attrgetter(
-    "shape", "strides", "dtype", "flags.writeable", "ctypes.data"
-)
+# `PyArrayObject_fields`: `data`, `nd`, `dimensions`, `strides`, `base`, `descr` and `flags`.
+_ARRAY_HEADER = struct.Struct("PiPPPPi")
 
 Lookup = tuple[dict[str, Any], str]
 """A namespace and a name, which may be absent from it."""
@@ -220,12 +219,19 @@ class Comparison:
                 self.add_references(referent)
 
     def add_array(self, array: Any) -> None:
-        self.add_fingerprint(functools.partial(_get_array_layout, array))
+        self._table_items += array, array.dtype
+        self._add_region(id(array) + object.__basicsize__, _ARRAY_HEADER.size)
+        _, axis_count, *addresses = _ARRAY_HEADER.unpack(self._region_copies[-1])[:4]
+        for address in addresses if axis_count else ():
+            self._add_region(address, axis_count * ctypes.sizeof(ctypes.c_ssize_t))
         if array.dtype.hasobject:
             self.add_fingerprint(array.tobytes)
             self._table_items.append(array.copy())
         else:
-            self.add_fingerprint(get_array_monitor(array).compute_digest)
+            self._add_array_content(array)
+
+    def _add_array_content(self, array: Any) -> None:
+        self.add_fingerprint(get_array_monitor(array).compute_digest)
 
 
 class StateSnapshot(Comparison):

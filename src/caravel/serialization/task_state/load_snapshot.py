@@ -1,0 +1,28 @@
+"""Detects changes to a value that an executor has loaded. See journal/equal-inputs.md."""
+
+import functools
+import mmap
+import sys
+from typing import Any
+
+from caravel.serialization.task_state.buffers import find_memory_owner, private_mappings
+from caravel.serialization.task_state.snapshot import StateSnapshot
+
+
+class LoadSnapshot(StateSnapshot):
+    """The arrays of one load share a mapping, which this checks once for all of them.
+
+    A write to any part of that mapping counts as a change.
+    """
+
+    @functools.cached_property
+    def _mapping_ids(self) -> set[int]:
+        return set()
+
+    def _add_array_content(self, array: Any) -> None:
+        owner = find_memory_owner(array)
+        if type(owner) is not mmap.mmap or owner not in private_mappings:
+            super()._add_array_content(array)
+        elif id(owner) not in self._mapping_ids:
+            self._mapping_ids.add(id(owner))
+            super()._add_array_content(sys.modules["numpy"].frombuffer(owner, "u1"))
