@@ -127,3 +127,32 @@ def test_cached_input_shares_a_constant_with_the_other_inputs(client):
     model, get_water = caravel.task(build_model).bind(), caravel.task(lambda _: water)
     nodes = [has_category.bind(model, get_water.bind(index)) for index in range(TASK_COUNT)]
     assert client.submit(nodes).result(60) == [True] * TASK_COUNT
+
+
+def test_write_to_one_array_of_a_global_model_reaches_no_other_array_or_task(client):
+    # Equal arrays are one literal, and the small ones share another.
+    arrays = [np.full(length, x // 2, float) for length in (40_000, 9000) for x in range(20)]
+
+    def read_and_change(position):
+        is_unchanged = [set(item) for item in arrays] == [{x // 2} for x in range(20)] * 2
+        if position % 3 == 2:
+            arrays[position * 3][-1] = -1
+        return position + 1 if is_unchanged and sum(x[-1] < 0 for x in arrays) <= 1 else -100
+
+    node, step = 0, caravel.task(read_and_change)
+    for _ in range(TASK_COUNT):
+        node = step.bind(node)
+    assert client.submit(node).result(60) == TASK_COUNT
+
+
+def test_descriptor_count_is_independent_of_the_arrays_of_a_global_model(client):
+    arrays = [np.full(40_000, float(index)) for index in range(100)]
+    count_descriptors = caravel.task(lambda: arrays and len(os.listdir("/proc/self/fd")))
+    assert client.submit(count_descriptors.bind()).result(60) < len(arrays)
+
+
+def test_time_of_a_slow_load_is_reported_as_loading(client, create_argument):
+    run = client.submit(caravel.task(lambda _: None).bind(create_argument(Model)))
+    run.wait(60)
+    assert run.list_tasks()[-1].load_s >= 0.02
+    assert run.explain_time().phase_durations_s["load"] >= 0.02

@@ -19,14 +19,14 @@ def test_path_follows_the_last_input_and_accounts_for_all_time():
     tasks = [
         build_task(0, [], 1, 2, 3),
         build_task(1, [], 3, 10, 11),
-        build_task(2, [0, 1], 15, 20, 21, fetch_s=3),
+        build_task(2, [0, 1], 15, 20, 21, fetch_s=2, load_s=1),
         build_task(3, [2], 30, 31, 32, loss_count=1, is_stored=True),
         build_task(4, [3], None, None, None),
     ]
     path = find_critical_path(RUN_INFO, tasks)
     assert path.task_indices == [1, 2, 3]
-    expected = {"queue": 4, "fetch": 3, "execute": 13, "commit": 2, "save": 1, "recovery": 9}
-    assert path.phase_durations_s == expected | {"uncommitted": 0}
+    expected = {"queue": 4, "fetch": 2, "execute": 13, "commit": 2, "save": 1, "recovery": 9}
+    assert path.phase_durations_s == expected | {"load": 1, "uncommitted": 0}
     assert path.duration_s == 32
 
 

@@ -9,7 +9,7 @@ import msgspec
 
 from caravel.protocol.client_messages import RunInfo, RunningTask, TaskInfo
 
-Phase = Literal["execute", "queue", "fetch", "save", "commit", "recovery", "uncommitted"]
+Phase = Literal["execute", "queue", "fetch", "load", "save", "commit", "recovery", "uncommitted"]
 
 
 class PathSegment(msgspec.Struct, frozen=True):
@@ -143,9 +143,11 @@ def _list_phase_ends(
             else:
                 yield task.index, "uncommitted", info.finished_at
             return
+        load_start_time = task.started_at - (task.load_s or 0.0)
         phase_ends: dict[Phase, float] = {
-            wait_phase: task.started_at - (task.fetch_s or 0.0),
-            "fetch": task.started_at,
+            wait_phase: load_start_time - (task.fetch_s or 0.0),
+            "fetch": load_start_time,
+            "load": task.started_at,
             "execute": task.finished_at,
             "save" if task.is_stored else "commit": task.committed_at,
         }

@@ -22,6 +22,7 @@ _PHASE_DESCRIPTIONS: dict[Phase, str] = {
     "execute": "executing",
     "queue": "waiting for a slot or an executor",
     "fetch": "transferring inputs and code",
+    "load": "loading code and inputs, and running setup functions",
     "save": "saving results and checkpoints",
     "commit": "recording outputs in the store",
     "recovery": "repeating failed attempts and lost work",

@@ -195,6 +195,7 @@ class TaskInfo(Record):
     last_error: str | None = None  # Of its last failed attempt, shortened.
     max_concurrency: int | None = None
     first_attempt_at: float | None = None  # Set if an attempt failed.
+    load_s: float | None = None  # In its executor, before `started_at`.
 
 
 class TaskLog(Record):

@@ -25,6 +25,7 @@ class ExecutionTimes(Protocol):
     started_at: float
     duration_s: float
     fetch_s: float
+    load_s: float
 
 
 def clamp_execution_times(times: ExecutionTimes) -> None:
@@ -32,7 +33,9 @@ def clamp_execution_times(times: ExecutionTimes) -> None:
         0.0 <= times.started_at <= MAX_UNIX_TIME
         and 0.0 <= times.duration_s <= MAX_DURATION_S
         and 0.0 <= times.fetch_s <= MAX_DURATION_S
+        and 0.0 <= times.load_s <= MAX_DURATION_S
     ):
         times.started_at = clamp_time(times.started_at, MAX_UNIX_TIME)
         times.duration_s = clamp_time(times.duration_s, MAX_DURATION_S)
         times.fetch_s = clamp_time(times.fetch_s, MAX_DURATION_S)
+        times.load_s = clamp_time(times.load_s, MAX_DURATION_S)

@@ -159,6 +159,7 @@ class TaskOutput(Record):
     format_version: int = 0  # See `OUTPUT_FORMAT_VERSION`.
     value_digest: bytes = b""  # Set if it has masked elements. It covers all the other bytes.
     remainder: Remainder | None = None  # With it, an unverified output needs no upload.
+    load_s: float = 0.0  # From the request to its executor until `started_at`, if that is notable.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

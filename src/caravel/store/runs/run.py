@@ -288,6 +288,7 @@ class ActiveRun:
             output.duration_s,
             output.fetch_s,
             output.drawn_mask,
+            output.load_s,
         )
         record.template_commit_counts[self.get_template_index(task_index)] += 1
         self.remaining_task_count -= 1

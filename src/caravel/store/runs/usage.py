@@ -61,8 +61,7 @@ def compute_run_usage(record: RunRecord) -> RunUsage:
             task_count += 1
             slot_s += commit.duration_s * cpu_count
             delay_s = commit.started_at - entry_times.get(ready_index, submitted_at)
-            if delay_s > commit.fetch_s:
-                wait_s += delay_s - commit.fetch_s
+            wait_s += max(delay_s - commit.fetch_s - commit.load_s, 0.0)
     # Equal outputs share one blob.
     sizes = {item.digest: item.size for item in record.outputs if item and item.is_stored}
     inline_size = sum([len(item.inline_data or b"") for item in record.outputs if item])

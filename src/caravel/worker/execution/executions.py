@@ -1,5 +1,6 @@
 """One execution of a task in an executor, and the events that it causes."""
 
+import math
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVar
 
@@ -30,6 +31,7 @@ class Execution(msgspec.Struct, eq=False):
     abort_failure: TaskFailure | None = None  # Why the worker killed the executor.
     function_key: FunctionKey = (b"", None)
     executor_key: ExecutorKey = (b"", None, 1)
+    sent_at: float = math.inf  # Unix time. Not set for the later tasks of a batch.
 
     def __post_init__(self) -> None:
         template = self.spec.template

@@ -5,6 +5,7 @@ import functools
 import itertools
 import signal
 import socket
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Generic, TypeVar
@@ -174,6 +175,7 @@ class ExecutorPool(Generic[ExecutionT]):
             batch.append(execution)
             requests.append(self._build_request(executor, execution))
         executor.batch_channel.grant_tasks(len(batch) - 1)
+        first_execution.sent_at = time.time()
         executor.send(ExecuteBatch(requests))
         end_batch = executor.log.before_read = functools.partial(self._end_batch, executor)
         timer = asyncio.get_running_loop().call_later(BATCH_TIMEOUT_S, end_batch)
@@ -278,7 +280,7 @@ class ExecutorPool(Generic[ExecutionT]):
         execution.executor = executor
         self._executions[executor] = execution
         request = self._build_request(executor, execution)
-        request.destination = execution.destination
+        request.destination, execution.sent_at = execution.destination, time.time()
         executor.send(request)
         template = execution.spec.template
         if template.timeout_s is not None:
