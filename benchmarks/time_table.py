@@ -24,6 +24,7 @@ PATH_ROWS = [
         "Fetching; at reductions; at fan-outs",
         "{fetch:.2f}; {fetch_at_reductions:.2f}; {fetch_at_fan_outs:.2f}",
     ),
+    ("Loading code and inputs", "{load:.2f}"),
     ("Saving results", "{save:.2f}"),
     ("Commits; recovery; the client", "{commit:.2f}; {recovery:.2f}; {client:.2f}"),
 ]

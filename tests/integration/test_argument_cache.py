@@ -101,7 +101,7 @@ class FileReader(Model):
 
     def __setstate__(self, state):
         super().__setstate__(state)
-        self.file = open(self.path, "rb")
+        self.file = open(self.path, "rb")  # noqa: SIM115
 
 
 def test_position_of_a_reopened_file_reaches_no_other_task(client, create_argument, tmp_path):

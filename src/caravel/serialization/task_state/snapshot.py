@@ -79,6 +79,8 @@ _TRAVERSABLE_TYPES = SCALAR_TYPES | {
 _LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
 _TRAVERSABLE_MODULE_NAMES = frozenset({"typing", "pandas._libs.internals", "pandas._libs.arrays"})
 _MIN_TABLE_LENGTH = 32  # The dict of an instance with fewer attributes may share its keys.
+_MIN_ROW_COUNT = 256
+_ROW_TYPES = frozenset({dict, list, tuple})
 _TUPLE_ITEMS_OFFSET = tuple.__basicsize__
 # From `fill` to `finger`, the index at which the next `pop` starts its search.
 _SET_HEADER_SIZE = 6 * ctypes.sizeof(ctypes.c_void_p)
@@ -152,8 +154,7 @@ class Comparison:
     def _list_references(self) -> tuple[object, ...]:
         references = gc.get_referents(*self._objects)
         references += map(dict.get, self._namespaces, self._names, itertools.repeat(ABSENT))
-        for keys in self._dicts:  # `get_referents` omits string keys.
-            references += keys
+        references += itertools.chain.from_iterable(self._dicts)  # `get_referents` omits strings.
         return tuple(references)
 
     def add_lookup(self, namespace: dict[str, Any], name: str) -> None:
@@ -259,9 +260,13 @@ class StateSnapshot(Comparison):
         visited_ids = set(skipped_ids)
         self._opaque_objects: list[object] = []  # Neither their references nor a pickle show them.
         # Each entry has an object, and the nearest one around it that defines its own pickle.
-        pending: list[tuple[Iterable[object], object]] = [(list(roots), None)]
+        pending: list[tuple[list[object], object]] = [(list(roots), None)]
         monitored_ids = {id(None)}
         for values, holder in pending:
+            if len(values) >= _MIN_ROW_COUNT and (items := self._add_rows(values, visited_ids)):
+                if not all(map(_is_leaf_type, set(map(type, items)))):
+                    pending.append((items, holder))
+                continue
             for value in values:
                 if id(value) not in visited_ids and not _is_leaf_type(type(value)):  # type: ignore[arg-type]
                     visited_ids.add(id(value))
@@ -277,6 +282,29 @@ class StateSnapshot(Comparison):
                 self.add_fingerprint(PickleMonitor(holder).compute_fingerprint)
             self._opaque_objects.clear()
         self.record_references()
+
+    def _add_rows(self, values: list[Any], visited_ids: set[int]) -> list[object]:
+        """Record a table's small containers at once, which is faster, and return their items.
+
+        If the result is empty, the caller must visit `values`.
+        """
+        row_types = set(itertools.filterfalse(_is_leaf_type, set(map(type, values))))
+        if not (row_types and row_types <= _ROW_TYPES):
+            return []
+        rows_by_id = {id(item): item for item in values if type(item) in row_types}
+        rows = [item for key, item in rows_by_id.items() if key not in visited_ids]
+        if max(map(len, rows), default=0) >= _MIN_TABLE_LENGTH:
+            return []
+        if any(map(callable, items := gc.get_referents(*rows))):  # Those may be `held_ids`.
+            return []
+        visited_ids.update(rows_by_id)
+        rows = [item for item in rows if type(item) is not tuple]
+        self.mutable_ids.update(map(id, rows))
+        self._objects += rows
+        self._containers += rows
+        self._lengths += map(len, rows)
+        self._dicts += [item for item in rows if type(item) is dict and item]
+        return items
 
     def _add_object(self, value: Any) -> list[Any]:
         """Return the objects that `value` refers to."""
