@@ -11,7 +11,7 @@ from caravel.protocol.placement import (
     TaskHandle,
     TaskProfile,
 )
-from caravel.worker.scheduling.assignment import assign_handles
+from caravel.worker.scheduling.assignment import assign_handles, defragment_handles
 from caravel.worker.scheduling.policy import Candidate, build_cost_model
 
 LINK_RATE = 1e9
@@ -87,7 +87,7 @@ def test_join_goes_to_the_worker_with_most_of_its_bytes(collector, expected_coun
 
 @pytest.mark.parametrize(
     ("joined_size", "queued_s", "expected_counts"),
-    [(0, 0.25, [1, 0]), (0, 0.27, [0, 1]), (40e6, 0.89, [1, 0]), (40e6, 0.91, [0, 1])],
+    [(0, 0.25, [1, 0]), (0, 0.27, [0, 1]), (20e6, 0.89, [1, 0]), (20e6, 0.91, [0, 1])],
 )
 def test_task_leaves_its_home_only_for_more_than_its_transfers_cost(
     joined_size, queued_s, expected_counts
@@ -201,6 +201,19 @@ def test_wide_reduction_is_divided_into_whole_subtrees():
     assert len(owner.handles) == pytest.approx(512, abs=8)
     for start in range(0, 768, 64):
         assert len({handle in owner.handles for handle in handles[start : start + 64]}) == 1
+
+
+@pytest.mark.parametrize(
+    ("leaf_count", "expected_counts"), [(1, [1, 0, 0]), (3, [1, 1, 1]), (180, [64, 64, 52])]
+)
+def test_interleaved_handles_become_contiguous_subtrees(leaf_count, expected_counts):
+    handles = build_leaf_handles(leaf_count)
+    candidates = [Candidate(build_load(name), URGENCY_KEY) for name in "abc"]
+    for index, candidate in enumerate(candidates):
+        candidate.handles = handles[index::3]
+    defragment_handles(handles, candidates)
+    assert [handle for candidate in candidates for handle in candidate.handles] == handles
+    assert [len(candidate.handles) for candidate in candidates] == expected_counts
 
 
 def test_last_siblings_of_a_fan_out_do_not_queue_while_a_slot_is_free():

@@ -79,6 +79,22 @@ def assign_handles(
     return unassigned_handles
 
 
+def defragment_handles(handles: Sequence[TaskHandle], candidates: Sequence[Candidate]) -> None:
+    """Reassign the interchangeable `handles` of `candidates` as one contiguous range each.
+
+    Interleaved ranges split a subtree at every cut, and its outputs stay in memory until both
+    workers have reached it. Each candidate keeps at least half of its handle count.
+    """
+    recipients = [candidate for candidate in candidates if candidate.handles]
+    counts = [len(candidate.handles) for candidate in recipients] + [0]
+    start = min_cut = 0
+    for index, candidate in enumerate(recipients):
+        min_cut += counts[index]
+        stop = _find_subtree_boundary(handles, min_cut, min_cut + counts[index + 1] // 2)
+        candidate.handles, start = list(handles[start:stop]), stop
+        candidate.group_indices = list(dict.fromkeys(map(_get_group_index, candidate.handles)))
+
+
 def _find_group_end(handles: Sequence[TaskHandle], position: int) -> int:
     return bisect_right(handles, handles[position].group_index, position, key=_get_group_index)
 

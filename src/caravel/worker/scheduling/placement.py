@@ -30,7 +30,12 @@ from caravel.protocol.worker_messages import (
     JoinOpened,
     Offer,
 )
-from caravel.worker.scheduling.assignment import assign_handles, count_surplus_tasks
+from caravel.worker.scheduling.assignment import (
+    MIN_SUBTREE_TASKS_PER_SLOT,
+    assign_handles,
+    count_surplus_tasks,
+    defragment_handles,
+)
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.memory import BUDGET_SHARE
@@ -380,6 +385,9 @@ class Placer:
         cost_model = self._build_cost_model(run)
         self._exclude_other_cpu_types(profiles, peers)
         assign_handles(handles, profiles, candidates, owner, cost_model)
+        is_wide_run = run.tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT
+        if owner and is_wide_run and _are_interchangeable(profiles):
+            defragment_handles(handles, [owner, *peers])
         self._send_delegations(run, peers)
         return {handle.task_index for peer in peers for handle in peer.handles}
 
@@ -421,6 +429,12 @@ class Placer:
 def _measure_overdue_s(tasks: Iterable[LocalTask], now: float) -> float:
     """A task that is late by this time probably waits as long again, whatever the estimates say."""
     return max(now - min([task.start_due_at for task in tasks]), 0.0)
+
+
+def _are_interchangeable(profiles: list[TaskProfile]) -> bool:
+    """Their `GroupHint`s may differ, since the leader built them at different times."""
+    first = profiles[0]
+    return all(replace(profile, group=first.group) == first for profile in profiles)
 
 
 def _is_movable(task: LocalTask) -> bool:

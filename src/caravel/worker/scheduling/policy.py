@@ -32,7 +32,7 @@ MAX_ASSUMED_JOIN_SIZE = GIB
 # The arena of a recent collector has resident pages, which fill faster than fresh ones.
 RESIDENT_TRANSFER_SHARE = 0.75
 # A task that leaves its home costs this many transfers of the output that its chain returns.
-RETURN_WEIGHT = 16
+RETURN_WEIGHT = 32
 # A worker that is not slow measures a lower share of the usual rate only behind busy sources.
 MIN_LINK_RATE_SHARE = 0.4
 SPILL_BYTES_PER_S = 1e8

@@ -41,6 +41,7 @@ class RunHints:
         backlog: UserBacklog,
         count_pool_slots: Callable[[], int],
         get_prior: Callable[[TaskTemplate], TaskEstimate],
+        get_usual_size: Callable[[], float],
     ) -> None:
         self.run = run
         self.backlog = backlog
@@ -54,6 +55,7 @@ class RunHints:
         self.stages_per_task = 1 / (LOOKAHEAD_TASKS_PER_SLOT * count_pool_slots())
         self._count_pool_slots = count_pool_slots
         self._get_prior = get_prior
+        self._get_usual_size = get_usual_size
         self._template_works_s: list[float] = []
         self._changed_template_indices: set[int] = set()  # Since the last summary.
         self._height_counts: list[int] = []  # Of the uncommitted tasks.
@@ -143,7 +145,10 @@ class RunHints:
     def build_group_hint(self, task_index: int, home: WorkerId | None) -> GroupHint:
         groups, homes = self.groups, self.homes
         end_index, first_task_count = groups.chain_ends[task_index], 0
-        end_size = self.estimate_output_size(end_index)
+        estimate = self.estimates[self.run.get_template_index(end_index)]
+        end_size = joined_size = estimate.output_size
+        if not estimate.sample_count:  # A split cannot be undone, so an unknown size is not small.
+            joined_size = max(joined_size, self._get_usual_size())
         if not groups.local_input_counts[task_index]:
             first_task_count = groups.first_task_counts[groups.group_indices[task_index]]
         # The later tasks' functions have mostly not run, so the run's mean stands for them.
@@ -151,7 +156,7 @@ class RunHints:
         return GroupHint(
             home,
             groups.later_counts[task_index] * mean_duration_s,
-            end_size if groups.later_counts[end_index] else 0.0,
+            joined_size if groups.later_counts[end_index] else 0.0,
             first_task_count,
             homes.measure_collected_size(task_index) if task_index in homes.collectors else 0,
             end_size if end_index in self.run.graph.durable_indices else 0.0,

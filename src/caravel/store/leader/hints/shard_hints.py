@@ -44,6 +44,7 @@ class ShardHints:
         self._registry = registry
         self._runs: dict[RunId, RunHints] = {}
         self._priors: dict[BlobId, TaskEstimate] = {}  # By function, with one sample per run.
+        self._usual_estimate = TaskEstimate()  # Of all functions, likewise.
         self._collectors = CollectorNotices(registry)
 
     def get_run_hints(self, run_id: RunId) -> RunHints | None:
@@ -58,6 +59,7 @@ class ShardHints:
                 self.backlogs.add_run(header.user, header.pool),
                 functools.partial(self._registry.count_pool_slots, run.record),
                 self._get_prior,
+                lambda: self._usual_estimate.output_size,
             )
         elif len(hints.heights) != len(run.record.outputs):
             hints.add_new_tasks()
@@ -87,6 +89,7 @@ class ShardHints:
             template = hints.run.get_template(task_index)
             prior = self._priors.setdefault(template.function_blob_id, TaskEstimate())
             prior.add_sample(commit.duration_s, output.size)
+            self._usual_estimate.add_sample(commit.duration_s, output.size)
         self._collectors.announce_commit(hints, output, commit.worker_id, outbox)
 
     def record_collector(self, message: CollectInputs) -> Outbox:
