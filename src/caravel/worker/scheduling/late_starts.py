@@ -3,7 +3,7 @@
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.worker_messages import LateStart, PreparedPeers
 from caravel.worker.scheduling.host import SchedulerHost
-from caravel.worker.scheduling.placement import Placer
+from caravel.worker.scheduling.moves import TaskMover
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import RUNNING, LocalTask
@@ -16,12 +16,12 @@ class LateStarts:
     """No executor has received such a task, so a move never repeats its function."""
 
     def __init__(
-        self, state: WorkerState, host: SchedulerHost, runner: Runner, placer: Placer
+        self, state: WorkerState, host: SchedulerHost, runner: Runner, mover: TaskMover
     ) -> None:
         self._state = state
         self._host = host
         self._runner = runner
-        self._placer = placer
+        self._mover = mover
 
     def request_peers(self) -> None:
         for (run_id, template_index), tasks in self._group_late_tasks().items():
@@ -31,7 +31,7 @@ class LateStarts:
         if tasks := self._group_late_tasks().get((message.run_id, message.template_index)):
             # A start that is late probably takes as long again.
             wait_s = self._host.get_time() - min([task.started_at for task in tasks])
-            self._placer.move_unstarted_tasks(tasks, message.loads, wait_s)
+            self._mover.move_unstarted_tasks(tasks, message.loads, wait_s)
 
     def _group_late_tasks(self) -> dict[tuple[RunId, int], list[LocalTask]]:
         """Return them by run and template."""

@@ -7,7 +7,7 @@ from bisect import insort
 from collections.abc import Container, Sequence
 from typing import NamedTuple
 
-from caravel.protocol.limits import GIB, MAX_HEAP_OBJECT_SIZE, MIB
+from caravel.protocol.limits import GIB, MAX_GROUP_WIDTH, MAX_HEAP_OBJECT_SIZE, MIB
 from caravel.protocol.placement import (
     LINK_WEIGHT,
     Backlog,
@@ -31,8 +31,9 @@ MIN_JOIN_INPUT_SIZE = MIB
 MAX_ASSUMED_JOIN_SIZE = GIB
 # The arena of a recent collector has resident pages, which fill faster than fresh ones.
 RESIDENT_TRANSFER_SHARE = 0.75
-# A task that leaves its home costs this many transfers of the output that its chain returns.
-RETURN_WEIGHT = 32
+# A task that leaves its home costs this many transfers of the output that its chain returns, per
+# slot of a worker. So a worker that is too small for a whole group shares it sooner.
+RETURN_WEIGHT_PER_SLOT = 4
 # A worker that is not slow measures a lower share of the usual rate only behind busy sources.
 MIN_LINK_RATE_SHARE = 0.4
 SPILL_BYTES_PER_S = 1e8
@@ -45,13 +46,22 @@ MIN_SLOT_TIME_S = 0.0001
 class CostModel(NamedTuple):
     link_rate: float  # Bytes per second, for a candidate that has not measured its own.
     move_s: float
+    return_weight: float
+
+
+def compute_return_weight(slot_count: int) -> float:
+    return RETURN_WEIGHT_PER_SLOT * min(slot_count, MAX_GROUP_WIDTH)
 
 
 def build_cost_model(
-    link_rate: float, commit_latency_s: float, start_delay_s: float = 0.0
+    link_rate: float,
+    commit_latency_s: float,
+    start_delay_s: float = 0.0,
+    slot_count: int = MAX_GROUP_WIDTH,
 ) -> CostModel:
     start_s = START_DELAY_FACTOR * max(start_delay_s - USUAL_START_DELAY_S, 0)
-    return CostModel(link_rate, MOVE_COST_FACTOR * commit_latency_s + start_s)
+    move_s = MOVE_COST_FACTOR * commit_latency_s + start_s
+    return CostModel(link_rate, move_s, compute_return_weight(slot_count))
 
 
 def count_slots(cpu_count: int, memory_size: int, slot_count: int, memory_limit: int) -> int:
@@ -162,7 +172,7 @@ class Candidate:
             cost_s = max(cost_s, backlog_s + missing_size / rate)
             cost_s += (missing_size if is_home else LINK_WEIGHT * charged_size) / rate
         if home and not is_home:
-            cost_s += RETURN_WEIGHT * profile.group.joined_size / rate
+            cost_s += cost_model.return_weight * profile.group.joined_size / rate
         if profile.is_fan_out or profile.group.saved_size:
             cost_s += self.upload_s
         if load.is_slow:

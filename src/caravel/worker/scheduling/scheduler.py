@@ -26,6 +26,7 @@ from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S, Heartbeat
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.late_starts import LateStarts
 from caravel.worker.scheduling.loads import LoadReporter
+from caravel.worker.scheduling.moves import TaskMover
 from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
@@ -50,13 +51,12 @@ class Scheduler:
     ) -> None:
         state = self.state = WorkerState(worker_id, slot_count, memory_limit)
         self.placer = Placer(state, host, runner)
-        self._loads = LoadReporter(
-            state, host, runner.get_link_rate, self.placer.build_move_request
-        )
+        mover = self._mover = TaskMover(state, host, self.placer)
+        self._loads = LoadReporter(state, host, runner.get_link_rate, mover.build_move_request)
         self.send_load = self._loads.send_load
         commands = self._commands = CommandSender(host, self._loads)
         self.dispatcher = Dispatcher(state, host, runner, commands, self.placer, self._advance)
-        self._late_starts = LateStarts(state, host, runner, self.placer)
+        self._late_starts = LateStarts(state, host, runner, mover)
         self._host = host
         self._runner = runner
         self._heartbeats = HeartbeatExchange(
@@ -100,9 +100,9 @@ class Scheduler:
             self._heartbeats.handle_ownership(shard_index, message)
             if self.state.is_draining:
                 self._hand_over_outputs(shard_index, message)
-            self.placer.move_deferred_tasks(message.loads)
+            self._mover.move_deferred_tasks(message.loads)
         elif type(message) is PeerLoads:
-            if self.placer.move_waiting_tasks(shard_index, message.loads):
+            if self._mover.move_waiting_tasks(shard_index, message.loads):
                 self._loads.send_load(shard_index)
         elif type(message) is PreparedPeers:
             self._late_starts.handle_peers(message)
