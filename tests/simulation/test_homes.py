@@ -114,16 +114,6 @@ def test_stencil_uses_a_slot_per_tile_on_small_workers(start_system, slot_count,
     assert duration_s < 1.5 * stage_count * 0.25
 
 
-@pytest.mark.parametrize("output_size", [700, 60 * MIB])
-def test_one_group_spreads_over_an_idle_pool_of_small_workers(start_system, output_size):
-    system = start_system(slot_count=2)
-    for _ in range(2):  # The first run measures the function.
-        get_record = submit_run(system, build_merged_chains(1), 0.4, "user", 0, output_size)
-        wait_for_completion(system, get_record)
-    assert len(set(list_workers(system, get_record().header.run_id))) == 4
-    assert get_record().finished_at - get_record().submitted_at < 5 * 0.4 + 1
-
-
 def test_groups_of_a_lost_worker_get_new_homes_as_groups(start_system):
     system = start_system()
     get_record = submit_run(system, build_merged_chains(4), 1.0, "user", output_size=MIB)

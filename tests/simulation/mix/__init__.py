@@ -1,0 +1,1 @@
+"""The benchmark's mix on the production schedulers and leaders, with modelled links."""

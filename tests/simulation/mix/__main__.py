@@ -1,0 +1,128 @@
+"""Simulate the benchmark's mix, one process per seed, and print slowdowns and bytes.
+
+100 workers for 30 s take about 40 s of CPU time per seed.
+"""
+
+import argparse
+import math
+import statistics
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from typing import NamedTuple
+from unittest.mock import patch
+
+from benchmarks.workloads.arrivals import generate_arrivals
+from benchmarks.workloads.mixes import MIXES
+from benchmarks.workloads.shapes import compute_depths
+from tests.simulation import environment
+from tests.simulation.mix.cluster import Cluster
+from tests.simulation.system_scenario import patch_global_state
+
+SLOT_COUNT = 8
+MAX_RUN_SIZE_PER_WORKER = 6
+DRAIN_TIMEOUT_S = 120
+
+
+class RunFigures(NamedTuple):
+    shape_name: str
+    task_count: int
+    slowdown: float
+    moved_size: float
+    path_times_s: Counter
+
+
+def measure_critical_path(run):
+    def find_last_task(indices):
+        return max(indices, key=lambda item: run.times[item].finished_at, default=None)
+
+    index = find_last_task(range(len(run.shape)))
+    times_s = Counter(save=run.finished_at - run.times[index].finished_at)
+    while index is not None:
+        times, index = run.times[index], find_last_task(run.shape[index])
+        ready_at = run.submitted_at if index is None else run.times[index].finished_at
+        fetch_s = times.runnable_at - times.fetched_at
+        times_s.update(wait=times.started_at - ready_at - fetch_s, fetch=fetch_s)
+    return times_s
+
+
+def simulate_mix(options, seed):
+    count, cluster, runs = options.workers, Cluster(seed), []
+    arrivals = generate_arrivals(
+        seed,
+        options.rate * count,
+        options.duration,
+        options.scale,
+        mix_name=options.mix,
+        max_run_size=MAX_RUN_SIZE_PER_WORKER * count,
+    )
+    users = list(dict.fromkeys(arrival.user for arrival in arrivals))
+
+    def submit_run(arrival):
+        workflow = arrival.build_workflow()
+        version = users.index(arrival.user) % MIXES[options.mix].code_version_count
+        names = [f"step {depth} of {version}" for depth in compute_depths(workflow.shape)]
+        run = cluster.submit_run(
+            workflow.shape, workflow.durations_s, workflow.sizes, names, arrival.user
+        )
+        bound_s = sum(workflow.durations_s) / (count * SLOT_COUNT)
+        runs.append((arrival.shape_name, run, max(bound_s, workflow.compute_critical_path_s())))
+
+    with patch_global_state(cluster, seed), patch.object(environment, "MAX_STEP_COUNT", math.inf):
+        shares = [cluster.clock.random.triangular(1 / 2, 4 / 3, 7 / 6) for _ in range(count)]
+        link_rates = [share * options.link_mb_per_s * 1e6 for share in shares]
+        cluster.start_nodes(options.shards, SLOT_COUNT, link_rates)
+        for arrival in arrivals:
+            cluster.clock.call_later(arrival.time_s, submit_run, arrival)
+        cluster.clock.run_for(options.duration)
+        assert cluster.clock.run_until(
+            lambda: all(run.finished_at for _, run, _ in runs), DRAIN_TIMEOUT_S
+        )
+    return [
+        RunFigures(
+            name,
+            len(run.shape),
+            (run.finished_at - run.submitted_at) / bound_s,
+            sum(copy.received_size for copies in run.copies for copy in copies[1:]),
+            measure_critical_path(run),
+        )
+        for name, run, bound_s in runs
+    ]
+
+
+def describe_runs(runs):
+    slowdowns = sorted(run.slowdown for run in runs)
+    size = sum(run.moved_size for run in runs) / sum(run.task_count for run in runs)
+    times_s = sum((run.path_times_s for run in runs), Counter())
+    return (
+        f"runs={len(runs)} mean={statistics.mean(slowdowns):.2f} "
+        f"p50={statistics.median(slowdowns):.2f} p99={slowdowns[int(0.99 * len(runs))]:.2f} "
+        f"mb_per_task={size / 1e6:.2f} "
+    ) + " ".join(f"{name}_s={time_s / len(runs):.2f}" for name, time_s in times_s.items())
+
+
+def parse_options(arguments=None):
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--mix", choices=MIXES, default="caldera")
+    parser.add_argument("--workers", type=int, default=100)
+    parser.add_argument("--shards", type=int, default=10)
+    parser.add_argument("--rate", type=float, default=15, help="tasks per second and worker")
+    parser.add_argument("--duration", type=float, default=30)
+    parser.add_argument("--scale", type=float, default=1)
+    parser.add_argument("--link-mb-per-s", type=float, default=300, help="the mean of the workers")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
+    return parser.parse_args(arguments)
+
+
+def main():
+    options = parse_options()
+    with ProcessPoolExecutor() as pool:
+        results = pool.map(partial(simulate_mix, options), options.seeds)
+        runs = [run for result in results for run in result]
+    for name in sorted({run.shape_name for run in runs}):
+        print(f"{name:18}", describe_runs([run for run in runs if run.shape_name == name]))
+    print(f"{'all':18}", describe_runs(runs))
+
+
+if __name__ == "__main__":
+    main()
