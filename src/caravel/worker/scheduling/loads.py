@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT
 from caravel.protocol.placement import URGENCY_MARGIN, Backlog, Load, MoveRequest
+from caravel.protocol.slot_times import MOVE_LATENCY_S
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.reservations import list_reservation_ends
 from caravel.worker.scheduling.state import WorkerState
@@ -16,10 +17,14 @@ MOVE_CHECK_INTERVAL_S = 0.05
 CORRECTION_DELAY_PER_SHARD_S = 0.02
 MIN_ANNOUNCED_BACKLOG_S = 0.5
 
+_Lanes = list[tuple[float, float]]
 
-def _measure_slots(state: WorkerState, now: float) -> list[tuple[float, float, float]]:
-    """Return, per slot, its task's remaining time, urgency key and `GroupHint.later_s`."""
-    slots: list[tuple[float, float, float]] = []
+
+def _measure_slot_times(state: WorkerState, now: float) -> tuple[list[float], _Lanes]:
+    """Return `Load.slot_times_s` and `Load.lanes`."""
+    times_s: list[float] = []
+    lanes: _Lanes = []
+    has_lanes = False
     holder_count = len(state.slot_holders)
     for position, task in enumerate(state.slot_holders):
         estimate = task.estimate
@@ -34,19 +39,28 @@ def _measure_slots(state: WorkerState, now: float) -> list[tuple[float, float, f
         else:
             estimate.duration_s = max(estimate.duration_s, 2 * elapsed_s)
             time_s = estimate.duration_s - elapsed_s
-        slots += [(time_s, task.run.urgency_key, task.spec.group.later_s)] * task.slot_count
-    slots += [(0.0, 0.0, 0.0)] * (state.slot_count - len(slots))
-    return sorted(slots)[-state.slot_count :]
+        later_s = task.spec.group.later_s
+        has_lanes = has_lanes or later_s > MOVE_LATENCY_S
+        times_s += [time_s] * task.slot_count
+        lanes += [(task.run.urgency_key, later_s)] * task.slot_count
+    free_count = state.slot_count - len(times_s)
+    if not has_lanes:
+        return sorted(times_s + [0.0] * free_count)[-state.slot_count :], []
+    order = sorted(range(len(times_s)), key=times_s.__getitem__)[-state.slot_count :]
+    return (
+        [0.0] * free_count + [times_s[index] for index in order],
+        [(0.0, 0.0)] * free_count + [lanes[index] for index in order],
+    )
 
 
 def measure_load(state: WorkerState, now: float) -> Load:
     speed = state.speed
-    times_s, urgency_keys, later_times_s = zip(*_measure_slots(state, now), strict=True)
+    times_s, lanes = _measure_slot_times(state, now)
     return Load(
         state.worker_id,
         state.slot_count,
         state.memory_limit,
-        list(times_s),
+        times_s,
         _list_successor_backlogs(state) + (_list_backlogs(state) if state.queue.first_runs else []),
         max(state.link_idle_at - now, 0.0),
         state.outputs.stored_size + state.collections.reserved_size,
@@ -56,7 +70,7 @@ def measure_load(state: WorkerState, now: float) -> Load:
         start_delay_s=state.start_delay_s,
         receive_rate=speed.receive_rate,
         send_rate=speed.send_rate,
-        lanes=list(zip(urgency_keys, later_times_s, strict=True)) if any(later_times_s) else [],
+        lanes=lanes,
         expected_size=state.collections.uncommitted_size,
     )
 
