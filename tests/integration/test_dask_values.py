@@ -20,6 +20,8 @@ import numpy as np
 import pandas as pd
 import pydantic
 import pytest
+import rioxarray  # noqa: F401  # It adds `.rio`.
+import xarray as xr
 
 import caravel
 from caravel.graph.dask_adapter import item_history
@@ -84,6 +86,17 @@ def complete_after_yield(create_item, change_item):
         change_item(item, index + 1)
 
 
+def build_frame():
+    times = pd.date_range("2020", periods=3)
+    columns = {"count": pd.array([1, None, 3]), "time": times, "name": [*"abc"], "area": 1.5}
+    return pd.DataFrame(columns | {"kind": pd.Categorical([*"aba"])}, times)
+
+
+def build_raster():
+    coordinates = {"time": pd.date_range("2020", periods=2), "y": [0.0, 1.0], "x": [0.0, 1.0]}
+    return xr.DataArray(np.ones((2, 2, 2)), coordinates)
+
+
 def refill_and_revert(length):
     values = [0] * length
     for value in 0, 1, 0:
@@ -101,6 +114,7 @@ def refill_and_revert(length):
         lambda: complete_after_yield(lambda: {"count": 0}, lambda item, x: item.update(count=x)),
         lambda: complete_after_yield(lambda: np.zeros(2**17), lambda item, x: item.fill(x)),
         lambda: complete_after_yield(TABLE.copy, lambda item, x: item.insert(0, "a", x)),
+        lambda: refill_buffer(np.zeros(4), lambda buffer: pd.Series(buffer, copy=False)),
         lambda: refill_and_revert(2),
         pytest.param(
             lambda: refill_and_revert(300),
@@ -111,6 +125,44 @@ def refill_and_revert(length):
 def test_item_whose_state_at_the_yield_is_lost_is_refused(create_iterator):
     with pytest.raises(caravel.SerializationError, match="yield a copy"):
         materialize_iterators(create_iterator())
+
+
+@pytest.mark.parametrize(
+    ("create_item", "statement"),
+    [
+        (build_frame, "item.iloc[0, 0] = None"),
+        (build_frame, "item.iloc[0, 1] = item.iloc[1, 1]"),
+        (build_frame, "item.iloc[0, 2] = 'z'"),
+        (build_frame, "item.iloc[0, 3] = 9"),
+        (build_frame, "item.iloc[0, 4] = 'b'"),
+        (build_frame, "item.columns = [*'abcde']"),
+        (build_frame, "item.index.name = 'day'"),
+        (build_frame, "item.attrs['unit'] = 'm'"),
+        (lambda: build_frame()["area"], "item.name = 'size'"),
+        (build_raster, "item[0] = 9"),
+        (build_raster, "item.attrs['unit'] = 'm'"),
+        (build_raster, "item.encoding['zlib'] = True"),
+        (build_raster, "item.rio.write_crs(4326, inplace=True)"),
+    ],
+)
+def test_change_to_a_yielded_frame_or_raster_is_refused(create_item, statement):
+    items = complete_after_yield(create_item, lambda item, _: exec(statement, {"item": item}))
+    with pytest.raises(caravel.SerializationError, match="yield a copy"):
+        materialize_iterators(items)
+
+
+@pytest.mark.parametrize(
+    ("create_item", "read_item"),
+    [
+        (build_frame, lambda item: (repr(item), item.describe(), item.loc["2020-01-02"])),
+        (build_raster, lambda item: item.rio.bounds()),
+        (build_raster, lambda item: (item.sel(time="2020-01-02"), item.time.dt.day)),
+        (lambda: build_raster().to_dataset(name="red"), repr),
+    ],
+)
+def test_read_that_fills_the_cache_of_a_yielded_item_is_not_refused(create_item, read_item):
+    items = complete_after_yield(create_item, lambda item, _: read_item(item))
+    assert [item.equals(create_item()) for item in materialize_iterators(items)] == [True] * 3
 
 
 def test_run_of_an_earlier_release_keeps_the_last_state(monkeypatch):

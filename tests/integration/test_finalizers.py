@@ -2,16 +2,23 @@
 
 import functools
 import gc
+import io
 import os
 import shutil
 import subprocess
 import sys
 import tempfile
 import types
+import wave
 import weakref
+import zipfile
 
 import numpy as np
 import pytest
+import scipy.io
+import xarray as xr
+from matplotlib.animation import ArtistAnimation
+from matplotlib.figure import Figure
 
 import caravel
 from tests.integration import test_deletion_guard as objects
@@ -69,6 +76,78 @@ def test_task_calls_a_cached_function_with_such_a_result_again(run_graph, tmp_pa
 def test_object_of_a_library_is_refused(run_graph):
     with expect_refusal():
         run_graph(caravel.task(repr).bind(np.lib.npyio.DataSource(None)))
+
+
+def build_netcdf_data():
+    return bytes(xr.Dataset({"x": ("row", np.arange(4.0))}).to_netcdf(engine="scipy"))
+
+
+def open_archive(path):
+    with zipfile.ZipFile(path, "w") as archive:
+        archive.writestr("rows", "abcd")
+    return zipfile.Path(path)
+
+
+def open_sound(path):
+    with wave.open(str(path), "w") as sound:
+        sound.setparams((1, 1, 8000, 0, "NONE", ""))
+        sound.writeframes(b"abcd")
+    return wave.open(str(path))
+
+
+def run_process(_):
+    (process := subprocess.Popen(["sh", "-c", "exit 4"])).wait()
+    return process
+
+
+def build_animation(_):
+    figure = Figure()
+    return ArtistAnimation(figure, [figure.subplots().plot([1])] * 4)
+
+
+@pytest.mark.filterwarnings("ignore:Animation was deleted")
+@pytest.mark.parametrize(
+    ("create_value", "read_value"),
+    [
+        (
+            lambda _: scipy.io.netcdf_file(io.BytesIO(build_netcdf_data())),
+            lambda file: file.dimensions["row"],
+        ),
+        (open_archive, lambda archive: len((archive / "rows").read_text())),
+        (open_sound, lambda sound: sound.getnframes()),
+        (run_process, lambda process: process.returncode),
+        (build_animation, lambda animation: len(list(animation.new_frame_seq()))),
+    ],
+)
+def test_global_with_a_harmless_finalizer_of_a_library_is_sent(
+    run_graph, tmp_path, monkeypatch, create_value, read_value
+):
+    monkeypatch.setitem(WORKSPACES, "value", create_value(tmp_path / "file"))
+    assert run_graph(caravel.task(lambda: read_value(WORKSPACES["value"]), retries=0).bind()) == 4
+
+
+def test_dataset_that_was_opened_from_bytes_can_be_an_output():
+    node = caravel.task(lambda: xr.open_dataset(io.BytesIO(build_netcdf_data()))).bind()
+    assert caravel.run_sequential(node).x.values.tolist() == [0, 1, 2, 3]
+
+
+def test_netcdf_file_that_its_finalizer_would_write_is_refused(run_graph):
+    with scipy.io.netcdf_file(io.BytesIO(), "w") as file, expect_refusal():
+        run_graph(caravel.task(repr).bind(file))
+
+
+def test_copy_of_a_named_temporary_file_does_not_delete_it(run_graph, tmp_path, monkeypatch):
+    @caravel.task(retries=0)
+    def close_file():
+        (file := WORKSPACES.pop("file")).close()
+        return file.name
+
+    with tempfile.NamedTemporaryFile("r", dir=tmp_path) as file:
+        monkeypatch.setitem(WORKSPACES, "file", file)
+        assert run_graph(close_file.bind()) == file.name
+        gc.collect()
+        assert os.path.exists(file.name)
+    assert not os.path.exists(file.name)
 
 
 class CopyableSpool(objects.Spool):

@@ -31,6 +31,17 @@ _COPYABLE_CLASS_NAMES = frozenset(
     {("fsspec", "TqdmCallback"), ("opt_einsum", "RandomOptimizer")}
     | {("pyparsing", "Forward"), ("tqdm", "tqdm")}
 )
+# Likewise, a test of an instance's attributes. If it passes, `__del__` writes and deletes nothing.
+_COPY_CONDITIONS: dict[tuple[str, str], Callable[[dict[str, Any]], bool]] = {
+    ("matplotlib", "Animation"): lambda _: True,
+    ("matplotlib", "TimerBase"): lambda _: True,
+    ("scipy", "netcdf_file"): lambda attributes: attributes.get("mode") == "r",
+    ("subprocess", "Popen"): lambda attributes: attributes.get("returncode") is not None,
+    ("wave", "Wave_read"): lambda _: True,
+    ("xarray", "flush_only_netcdf_file"): lambda attributes: attributes.get("mode") == "r",
+    ("zipfile", "ZipFile"): lambda attributes: attributes.get("mode") == "r",
+}
+_TEMPORARY_FILE_CLOSER = vars(tempfile)["_TemporaryFileCloser"]
 _DELETION_FUNCTIONS: tuple[object, ...] = (
     *(os.remove, os.removedirs, os.rmdir, os.unlink, shutil.rmtree),
     *(pathlib.Path.rmdir, pathlib.Path.unlink, tempfile.TemporaryDirectory.cleanup),
@@ -54,8 +65,14 @@ def has_refused_finalizer(cls: type) -> bool:
 
 def require_copyable(value: object) -> None:
     cls: type = type(value)
-    if has_refused_finalizer(cls):
+    if has_refused_finalizer(cls) and not _meets_copy_condition(value):
         _refuse_finalizer(cls, f"{cls.__name__}.__del__ would run for each copy")
+
+
+def _meets_copy_condition(value: object) -> bool:
+    base = next(base for base in type(value).__mro__ if "__del__" in vars(base))
+    condition = _COPY_CONDITIONS.get((get_package_name(base), base.__name__))
+    return condition is not None and condition(vars(value))
 
 
 def _refuse_finalizer(cls: type, problem: str) -> NoReturn:
@@ -75,6 +92,8 @@ def guard_finalizers(value: object, reduction: Any, protocol: int) -> Any:
         if is_in_task:
             deletion_guard.guard_original(value)
         return deletion_guard.wrap_reduction(value, reduction, protocol, create_copy)
+    if cls is _TEMPORARY_FILE_CLOSER:  # Only the original `NamedTemporaryFile` deletes.
+        return object.__new__, (cls,), vars(value) | {"delete": False}
     require_copyable(value)
     if is_in_task and not _is_copyable(cls):
         _detach_deletions(value)
