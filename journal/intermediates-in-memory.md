@@ -85,6 +85,10 @@ its 4,105 tasks, spread over the client, three replicas, the workers and the exe
 `tests/faults/test_library_outputs.py` kills workers after a read. Besides, about 100 functions of common libraries ran alone and beside an array and an unverified object, in three processes, two with a
 perturbed heap and a shuffled order. Every output with a remainder or a value digest was reproduced. Seven verified ones were not, as in 0.5.0: they hold timestamps, temporary paths or a set's order.
 
+An independent check ran 102 chains of rasterio, rioxarray, masked, pandas, GeoPandas, SciPy and scikit-learn steps on the Landsat scene, with a perturbed heap, and killed both workers after all
+301 outputs had been read. None differed, and 269 were restored, against 42 of 309 in 0.5.0. Two more chains copy uninitialized data from below a mask, and do not reproduce:
+`fillnodata` beyond its search distance, and [N740](bugs/N740-arrow-array-keeps-masked-bytes.md).
+
 ## Wrong guesses
 
 - Verifying rioxarray's accessor looked free. But `encoding["source"]` survives a reprojection, and is often a temporary file, so such tiles would have stopped surviving a crash. They get a remainder.
@@ -93,11 +97,15 @@ perturbed heap and a shuffled order. Every output with a remainder or a value di
 - Per-output versions seemed enough for upgrades. A later task of an old run may write to a broadcast, which used to be a copy, so a run keeps its format too.
 - Excluding models seemed enough. The regression script of N136 then failed: Matplotlib's `viridis` is one object per process, and holds an array of 8 kB once any task has called it.
   So small arrays inside libraries' objects are saved.
+- Verified types seemed to have no caches in their pickles. But a result of a cached or setup function outlasts its task. Another task's `.filled()` sets a masked array's `fill_value`, which its
+  slices inherit, `.rio.bounds()` fills the accessor, and `get_lonlats(cache=True)` adds two large arrays to an area of pyresample. All three failed after a crash, and survived it in 0.5.0.
+  So a task that can reach such values has no verified masked or geospatial output, and no recomputed array inside a library's unverified object. Its rasters get a remainder, and its
+  GeoDataFrames are stored. A search for the shared objects would be exact, but it misses slices, and takes time in proportion to the cache for each task.
 - Eleven regression scripts used a masked array or an `Affine` to get a stored intermediate. They now wrap it in `StoredValue`.
 
 ## Open
 
-- A library's object that tasks share, and that caches an array of 256 KiB or more, can fail a recomputation as the colormap did. No such case is known.
+- An object that a library itself keeps for all tasks, and that caches an array of 256 KiB or more, can fail a recomputation as the colormap did. No such case is known.
 - Uninitialized data that leaves its mask, as in `return masked.data, masked.mask`, now differs after a recomputation of the masked input. In 0.5.0 that input was stored.
 - If over 1,024 specs are in use together, a run's remainders can exceed 24 MiB. At 48 MiB the shard drops those above 512 bytes, and such an output is then as unprotected as on a full store.
 - A new leader's admission control does not count the remainders that were saved before its election.

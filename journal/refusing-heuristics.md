@@ -28,6 +28,10 @@ New refusals:
 - 40 imported libraries have 12,079 classes, of which 83 have such a `__del__`. By reading, nearly all hold a handle, and three are harmless
   and picklable, and are listed with `tqdm`, which was not installed: `pyparsing.Forward`, `opt_einsum.RandomOptimizer` and fsspec's `TqdmCallback`. PyTorch was not surveyed.
 
+That survey assumed that a handle is unpicklable anyway. But a global's open file is rebuilt, so a trial of 22 library objects on both releases found ten kinds that had worked.
+Seven are now accepted, most by a condition on the instance, such as `mode == "r"`. The copy of a `NamedTemporaryFile` gets `delete=False`.
+A shelf, NumPy's `DataSource` and Matplotlib's file movie writers stay refused, since their finalizers write or delete files.
+
 The estimate was 260 lines fewer. It is 120 more: removing the guard would let an unfinished run of 0.5.0 delete files that it protects today, and would change its
 outputs' bytes. So it stays, frozen, in `deletion_guard.py`.
 
@@ -49,7 +53,7 @@ In one process, a reader that takes one item at a time sees it at its yield, and
 | **Keep those copies, and refuse any change that they do not cover** | Chosen. It records each reachable object once, and compares it at the end. It adds 100 lines. |
 
 New refusals: three regression scripts, in which a record is completed or updated after its yield. A reader that builds a list got the right result from those. A producer that only reads
-an item after its yield is refused if that fills a cache in the item's attributes.
+an item after its yield is refused if that fills a cache in the item's attributes. That included `repr(frame)`, `.rio.bounds()` and `.sel`, so the check now omits the caches of pandas and xarray.
 
 CPU time of `materialize_iterators` for each item, in µs. Each figure is the least of three passes, and the two versions ran alternately on a busy machine.
 
@@ -62,6 +66,6 @@ CPU time of `materialize_iterators` for each item, in µs. Each figure is the le
 | An array of 8 MiB | 3,300, 2,700 | 5,500, 6,000 |
 | A dataframe of 1,000 rows | 2.0, 1.0 | 217, 263 |
 
-A first version pickled small arrays, and took 67 µs. Only an iterator that leaves its task pays these costs.
+Comparing a dataframe's arrays and labels instead of its pickle then took it from 245-408 to 86-129 µs. A first version pickled small arrays, and took 67 µs. Only an iterator that leaves its task pays these costs.
 
 It still permits one case: an object that many items share, and that ends in its first state. Only containers of up to 256 members are compared at each yield, since the others would take quadratic time.

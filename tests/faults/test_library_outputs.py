@@ -1,5 +1,6 @@
 """Outputs of libraries survive the crash of their worker after a task has read them."""
 
+import functools
 import os
 import signal
 import time
@@ -126,6 +127,47 @@ def test_nondeterministic_array_beside_an_unverified_object_fails_and_its_retry_
             run.result(300)
         first_reads, second_reads = run.retry().result(300)
         assert first_reads == second_reads
+
+
+@functools.cache
+def load_references():
+    import pyresample
+    import rioxarray  # noqa: F401  # It adds `.rio`.
+    import xarray
+
+    grid = xarray.DataArray(outputs.build_pixels(SHAPE), {"y": range(300), "x": range(300)})
+    area = pyresample.create_area_def("area", 4326, area_extent=(0, 0, 1, 1), shape=SHAPE)
+    return {
+        "masked": outputs.build_masked_pixels(SHAPE),
+        "grid": grid.rio.write_crs(4326),
+        "area": area,
+    }
+
+
+@caravel.task(retries=0)
+def read_reference(name, *_):
+    """Without a name, only read the references. That fills their caches."""
+    masked, grid, area = load_references().values()
+    if name is None:
+        return masked.filled().size, grid.rio.bounds(), len(area.get_lonlats(cache=True))
+    return {"masked": masked[:100], "grid": grid, "area": (area, outputs.build_pixels())}[name]
+
+
+@pytest.mark.parametrize("name", ["masked", "grid", "area"])
+def test_cached_value_that_another_task_has_read_survives_a_crash(tmp_path, name):
+    with (
+        caravel.LocalCluster(workers=1, slots=1, replicas=1) as cluster,
+        cluster.connect() as client,
+    ):
+        value = read_reference.bind(name, read_reference.options(checkpoint=True).bind(None))
+        first_read = describe_value.bind(value)
+        gate = wait_for_gate.bind(tmp_path / "gate", first_read)
+        run = client.submit([first_read, describe_value.bind(value, gate)])
+        wait_until(lambda: (tmp_path / "waiting").exists() or run.get_info().failure, 300)
+        kill_workers(cluster)
+        (tmp_path / "gate").touch()
+        first_description, second_description = run.result(300)
+    assert first_description == second_description
 
 
 @caravel.task(retries=0)

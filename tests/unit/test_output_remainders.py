@@ -6,6 +6,7 @@ import functools
 import matplotlib
 import numpy as np
 import pandas as pd
+import pyarrow
 import pyresample
 import pytest
 
@@ -140,6 +141,20 @@ def test_small_masked_array_is_in_the_remainder():
 
     output = serialize(build_value())
     assert b"".join(reproduce(build_value(), output).segments) == b"".join(output.segments)
+
+
+@pytest.mark.xfail(strict=True, reason="N740: Arrow keeps the bytes below the mask")
+def test_arrow_array_does_not_depend_on_masked_elements():
+    output = serialize(pyarrow.array(build_masked_pixels(9000)))
+    assert reproduce(pyarrow.array(build_masked_pixels(9000)), output)
+
+
+@pytest.mark.xfail(strict=True, reason="N741: the pickle of a datetime column has its cache")
+def test_frame_does_not_depend_on_earlier_reads():
+    frame = pd.DataFrame({"time": pd.date_range("2020", periods=9), "area": 1.5})
+    output = serialize(frame)
+    repr(frame), frame.loc[3]
+    assert reproduce(frame, output)
 
 
 def test_nullable_dtype_has_no_cache_in_an_output():

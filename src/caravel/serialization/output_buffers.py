@@ -22,7 +22,7 @@ from caravel.serialization.classes import get_copied_class_token, get_package_na
 from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.output_pickler import OutputPickler
-from caravel.serialization.output_stability import has_stable_instances
+from caravel.serialization.output_stability import has_stable_instances, output_stability
 from caravel.serialization.task_state.buffers import find_memory_owner
 
 _CHUNK_SIZE = 256 * KIB  # It stays in the CPU's cache between its masking and its hashing.
@@ -115,6 +115,8 @@ def _collect_owner_ids(value: object) -> set[int]:
         if cls is types.FunctionType:
             pending += (item.__closure__, min_size), (item.__defaults__, min_size)
         elif (inner_size := _get_min_array_size(cls)) is not None:
+            if inner_size and output_stability.has_persistent_values:
+                continue  # An earlier task may have cached an array of any size in it.
             add_items = pending.extendleft if inner_size else pending.extend
             add_items(zip(gc.get_referents(item), itertools.repeat(max(min_size, inner_size))))
     return owner_ids

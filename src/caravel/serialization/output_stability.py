@@ -66,6 +66,9 @@ class OutputStability:
         # Of the output that this executor has serialized last. See `TaskOutput`.
         self.unverified_name = ""
         self.has_globals = False  # Likewise.
+        # Whether the running task can reach values of a cached or a setup function. They outlast
+        # it, so what they have cached depends on the executor's earlier tasks.
+        self.has_persistent_values = False
         self._package_pattern: re.Pattern[bytes] | None = None
 
     def set_package_directories(self, directories: Iterable[bytes]) -> None:
@@ -85,8 +88,13 @@ class OutputStability:
 
     def check_source_paths(self, object_types: Iterable[type]) -> None:
         """The output has the `source` of an xarray object. A raster's is often a temporary file."""
-        if not _GEOSPATIAL_PACKAGE_NAMES.isdisjoint(map(get_package_name, object_types)):
+        if _has_geospatial_type(object_types):
             self.mark_unverified("the source path of a raster")
+
+    def check_lazy_attributes(self, object_types: Iterable[type], has_masked_arrays: bool) -> None:
+        """A read fills `.rio`, a column's cache, or a `fill_value`, which slices inherit."""
+        if self.has_persistent_values and (has_masked_arrays or _has_geospatial_type(object_types)):
+            self.mark_unverified("masked or geospatial data, beside a cached or setup function")
 
     def mark_unverified(self, name: str) -> None:
         self.unverified_name = self.unverified_name or name
@@ -98,6 +106,10 @@ class OutputStability:
             if type(segment) is bytes or len(segment) <= _MAX_SEARCHED_BUFFER_SIZE
         ):
             self.mark_unverified("a path of package data")
+
+
+def _has_geospatial_type(object_types: Iterable[type]) -> bool:
+    return not _GEOSPATIAL_PACKAGE_NAMES.isdisjoint(map(get_package_name, object_types))
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)

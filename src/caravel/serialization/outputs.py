@@ -41,6 +41,8 @@ class SerializedOutput:
         if (segments := values.serialize_plain_value(value, None)) is None:
             self._pickler = pickler = values.pickle_output(value, format_version)
             segments = build_segments(pickler.chunks, pickler.buffers)
+            has_masked_arrays = bool(pickler.masked_arrays)
+            output_stability.check_lazy_attributes(pickler.object_types, has_masked_arrays)
         output_stability.check_segments(segments)
         self.segments: Segments = segments
         self.format_version = format_version

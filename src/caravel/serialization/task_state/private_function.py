@@ -15,6 +15,7 @@ from caravel.serialization.generators import (
     generator_tracker,
 )
 from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.output_stability import output_stability
 from caravel.serialization.reducers import cached_function_hook
 from caravel.serialization.task_state.cache_aliases import LoadedObjects, Successors
 from caravel.serialization.task_state.constants import ConstantTable
@@ -101,7 +102,8 @@ class PrivateFunction:
                 guard_regions(
                     None, *[(self._state.instances[key], index) for key, index in regions]
                 )
-        if self._miss_counts or setups.values:
+        output_stability.has_persistent_values = bool(self._miss_counts or setups.values)
+        if output_stability.has_persistent_values:
             self._mark_persistent_generators()
         for cache in self._shared_caches.values():
             cache.withhold_results()
