@@ -25,7 +25,7 @@ LOWERED_LIMITS = {
     "store.leader.directed_offers.MAX_UNCLAIMED_TASK_COUNT": 2,
     "store.leader.heartbeat_replies.MAX_HANDED_OVER_OUTPUT_COUNT": 1,
     "store.leader.worker_gateway.MAX_PENDING_RELEASE_COUNT": 1,
-    "store.leader.worker_gateway.MAX_QUEUED_COMMAND_COUNT": 12,
+    "store.leader.worker_gateway.MAX_QUEUED_COMMAND_COUNT": 4,
     "transport.connection.SEND_WINDOW_SIZE": 200,
     "worker.scheduling.heartbeats.MAX_HEARTBEAT_RUN_COUNT": 2,
     "worker.scheduling.memory.UNBUDGETED_SHARE": 1e-6,

@@ -10,6 +10,7 @@ from tests.simulation.lowered_limits import LOWERED_LIMITS, simulate_lowered_lim
 
 RESEND_SEEDS = [110, 233, 7]  # A worker resends more commands than the leader's queue holds.
 SEARCHED_SEEDS = [*RESEND_SEEDS, *range(300)]
+QUEUE_LIMIT_NAME = "store.leader.worker_gateway.MAX_QUEUED_COMMAND_COUNT"
 
 get_counters = functools.cache(simulate_lowered_limits)
 
@@ -17,6 +18,7 @@ get_counters = functools.cache(simulate_lowered_limits)
 @pytest.mark.parametrize("seed", sorted({*RESEND_SEEDS, *range(15)}))
 def test_seed_has_no_violation(seed):
     assert get_counters(seed)["steps"] > 0
+    assert simulate_lowered_limits(seed, LOWERED_LIMITS | {QUEUE_LIMIT_NAME: 12})["steps"] > 0
 
 
 @pytest.mark.parametrize("name", LOWERED_LIMITS)
