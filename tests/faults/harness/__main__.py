@@ -15,6 +15,7 @@ from tests.faults.harness.deployment import DeployedCluster, repeat_operations, 
 from tests.faults.harness.load import Load, LoadSettings
 from tests.faults.harness.patches import FREQUENT_MAINTENANCE, build_patch_environment
 from tests.faults.harness.peak import run_peak_check
+from tests.faults.harness.pipeline_campaign import list_pipeline_patches, run_pipeline_campaign
 from tests.faults.harness.time_bound import DEFAULT_MARGIN_S
 
 
@@ -57,6 +58,9 @@ def parse_arguments():
     campaign.add_argument("--fault-count", type=int, default=CampaignSettings.fault_count)
     campaign.add_argument("--partitions", action="store_true", help="needs root, ip and nft")
     campaign.add_argument("--operations", action="store_true", help="also operate the cluster")
+    campaign.add_argument(
+        "--pipelines", action="store_true", help="library types, large results, retry and reuse"
+    )
     campaign.add_argument(
         "--frequent-maintenance", action="store_true", help="snapshot and collect blobs often"
     )
@@ -139,11 +143,15 @@ def run_campaign_command(arguments):
         arguments.time_margin,
     )
     sizes = (arguments.workers, arguments.slots, arguments.shards, arguments.replicas)
-    patches = FREQUENT_MAINTENANCE if arguments.frequent_maintenance else ()
+    patches = list_pipeline_patches(arguments.scale) if arguments.pipelines else ()
+    patches += FREQUENT_MAINTENANCE if arguments.frequent_maintenance else ()
     environment = build_patch_environment(directory, patches)
     options = (arguments.memory_limit, arguments.partitions, environment)
     with FaultCluster(directory, *sizes, *options) as cluster:
-        report, growth_rows = run_campaign(cluster, settings, build_load_settings(arguments))
+        load_settings = build_load_settings(arguments)
+        if arguments.pipelines:
+            return print_report(run_pipeline_campaign(cluster, settings, load_settings))
+        report, growth_rows = run_campaign(cluster, settings, load_settings)
     if arguments.operations:
         print(*growth_rows, sep="\n")
     return print_report(report)

@@ -32,9 +32,8 @@ class CampaignSettings:
 
 def run_campaign(cluster, settings, load_settings):
     """Return the checker's report and the rows of resource growth."""
-    sampler = ResourceSampler(cluster.directory)
     with Load(cluster.cluster_file, cluster.directory, load_settings):
-        _Schedule(cluster, settings, sampler).run_threads()
+        sampler = inject_faults(cluster, settings)
     report = check_cluster(cluster, settings.time_margin_s)
     growth_rows = sampler.summarize_growth()
     if settings.has_operations and settings.duration_s >= _MIN_SOAK_DURATION_S:
@@ -42,6 +41,13 @@ def run_campaign(cluster, settings, load_settings):
             if not row.is_flat:
                 report.add_violation("growth", str(row))
     return report, growth_rows
+
+
+def inject_faults(cluster, settings):
+    """Run the faults and operations of `settings`, and return the sampler of resources."""
+    sampler = ResourceSampler(cluster.directory)
+    _Schedule(cluster, settings, sampler).run_threads()
+    return sampler
 
 
 def check_cluster(cluster, time_margin_s=None):

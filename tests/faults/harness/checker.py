@@ -10,6 +10,7 @@ import zlib
 
 import msgspec
 
+from tests.faults.harness.pipeline_promises import PIPELINE_CHECKS
 from tests.faults.harness.promises import CHECKS, RunHistory, check_single_execution
 from tests.faults.harness.recording_client import TRANSIENT_ERRORS
 from tests.faults.harness.records import CLUSTER_KEY
@@ -42,7 +43,8 @@ def check_history(directories, expects_single_execution=False, time_margin_s=Non
     """With `time_margin_s`, also check each run against a `TimeBound`."""
     report, time_bound = Report(), TimeBound(time_margin_s)
     checks = CHECKS + ((check_single_execution,) if expects_single_execution else ())
-    checks += () if time_margin_s is None else (time_bound.check_run,)
+    time_checks = () if time_margin_s is None else (time_bound.check_run,)
+    checks, pipeline_checks = checks + time_checks, PIPELINE_CHECKS + time_checks
     deletions, released_worker_ids = [], _check_node_logs(directories, report)
     for key, records in _group_records(_find_files(directories, "*.records"), report):
         if key == CLUSTER_KEY:
@@ -54,7 +56,8 @@ def check_history(directories, expects_single_execution=False, time_margin_s=Non
             continue
         _count_run(run, report)
         # One violation per run and promise.
-        for promise, text in dict(item for check in checks for item in check(run)).items():
+        run_checks = pipeline_checks if run.graph["kind"] == "pipeline" else checks
+        for promise, text in dict(item for check in run_checks for item in check(run)).items():
             report.add_violation(promise, f"key={key} run_ids={sorted(run.run_ids)}: {text}")
     if not report.counts["runs"] or not report.counts["executions"]:
         report.add_violation("harness", f"no run or no execution is recorded in {directories}")
@@ -113,6 +116,8 @@ def _check_cluster_records(records, report, time_bound):
         if record["type"] == "deletion":
             deletions.append(record | {"run_ids": set(record["run_ids"])})
             report.counts["deleted runs"] += len(record["run_ids"])
+        elif record["type"] == "path":
+            report.counts[f"path {record['name']}"] += 1
         else:
             time_bound.add_fault(record)
             report.counts[f"{record['type']}s"] += 1
@@ -125,6 +130,9 @@ def _check_cluster_records(records, report, time_bound):
 def _count_run(run, report):
     counts = report.counts
     counts["runs"] += 1
+    if method := run.graph.get("method"):
+        counts[f"runs completed after {method}"] += "completed" in run.final_statuses
+        counts["deleted runs"] += len(run.list_answers("delete"))
     counts["runs completed"] += "completed" in run.final_statuses
     if run.failure:
         counts[f"runs failed: {run.failure[0]}"] += 1

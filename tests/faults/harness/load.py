@@ -29,10 +29,12 @@ class LoadSettings:
 class Load:
     """Runs while its context is open. On exit it awaits every run and reads each once more."""
 
+    client_class = RecordingClient
+
     def __init__(self, cluster_file, directory, settings):
         self.finished_runs = []
         self._settings = settings
-        self._connect = lambda: RecordingClient(cluster_file, directory, settings.task_directory)
+        self._connect = lambda: self.client_class(cluster_file, directory, settings.task_directory)
         self._clients = [self._connect() for _ in range(_CLIENT_COUNT)]
         self._recent_runs = collections.deque(maxlen=settings.concurrency)
         self._stop_request = threading.Event()

@@ -68,11 +68,13 @@ class RecordingClient:
 
     def read_result(self, key, run_id, timeout_s=30):
         def describe_result(run):
-            values = run.result(timeout_s)
-            outputs = [[compute_value_digest(value), *decode_value(value)] for value in values]
+            outputs = list(map(self.describe_output, run.result(timeout_s)))
             return {"status": "completed", "outputs": outputs}
 
         return self._call_run(key, run_id, "result", describe_result)
+
+    def describe_output(self, value):
+        return [compute_value_digest(value), *decode_value(value)]
 
     def read_tasks(self, key, run_id):
         def describe_tasks(run):

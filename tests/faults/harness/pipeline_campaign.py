@@ -1,0 +1,88 @@
+"""A campaign of the pipeline load. Then the store is erased in turn, restored and emptied."""
+
+import contextlib
+import shutil
+import signal
+
+import caravel
+from tests.faults.harness import spreading
+from tests.faults.harness.campaign import check_cluster, inject_faults
+from tests.faults.harness.path_records import record_paths
+from tests.faults.harness.pipeline_load import PipelineClient, PipelineLoad
+from tests.faults.harness.pipelines import MIN_SPREAD_SCALE
+from tests.support import wait_until
+
+
+def list_pipeline_patches(scale):
+    """Results of a small `scale` are spread only with a lower threshold."""
+    patches = record_paths, spreading.collect_orphan_blobs_soon
+    return patches if scale >= MIN_SPREAD_SCALE else (*patches, spreading.spread_small_results)
+
+
+def run_pipeline_campaign(cluster, settings, load_settings):
+    """Return the checker's report. The nodes need `list_pipeline_patches`."""
+    with PipelineLoad(cluster.cluster_file, cluster.directory, load_settings) as load:
+        inject_faults(cluster, settings)
+    timeout_s, replica_names = load_settings.run_timeout_s, cluster.list_replicas()
+    backup_directory = cluster.data_directory / "backup"
+
+    def read_kept_runs():
+        cluster.start_nodes(list(cluster.specs))
+        cluster.wait_until_recovered()
+        with contextlib.closing(PipelineClient(cluster.cluster_file, cluster.directory)) as client:
+            for run in load.kept_runs:
+                client.read_final_state(run.key, run.run_id, timeout_s, includes_tasks=False)
+
+    _erase_replicas_in_turn(cluster)
+    cluster.stop_nodes(list(cluster.specs))
+    read_kept_runs()
+    cluster.stop_nodes(replica_names, signal.SIGTERM)
+    for name in replica_names:
+        shutil.copytree(cluster.get_directory(name), backup_directory / name)
+    cluster.start_nodes(replica_names)
+    leaks = _delete_all_runs(cluster, timeout_s)
+    cluster.stop_nodes(cluster.list_workers())
+    cluster.stop_nodes(replica_names, signal.SIGTERM)
+    for name in replica_names:
+        shutil.rmtree(cluster.get_directory(name))
+        (backup_directory / name).rename(cluster.get_directory(name))
+    read_kept_runs()
+    leaks += _delete_all_runs(cluster, timeout_s)
+    report = check_cluster(cluster, settings.time_margin_s)
+    for leak in leaks:
+        report.add_violation("leak", leak)
+    return report
+
+
+def _erase_replicas_in_turn(cluster):
+    """Each remaining blob is then one that a repair has copied."""
+    for replica_index in range(cluster.replica_count):
+        names = [
+            x for x in cluster.list_replicas() if cluster.specs[x].replica_index == replica_index
+        ]
+        cluster.stop_nodes(names)
+        for name in names:
+            shutil.rmtree(cluster.get_directory(name))
+        cluster.start_nodes(names)
+        cluster.wait_until_recovered()
+
+
+def _delete_all_runs(cluster, timeout_s):
+    """Return a description of each replica that still has blobs after `timeout_s`."""
+    cluster.wait_until_recovered()
+    with caravel.connect(cluster.cluster_file) as client:
+        for info in client.list_runs(limit=None):
+            run = client.get_run(info.id)
+            run.cancel()  # The load does not await a submission with an unknown outcome.
+            run.delete()
+
+    def list_leaks():
+        directories = list(map(cluster.get_directory, cluster.list_replicas()))
+        for find_blobs in (spreading.list_output_blobs, spreading.count_small_blobs):
+            if leaks := [f"{path}: {blobs}" for path in directories if (blobs := find_blobs(path))]:
+                return leaks
+        return []
+
+    with contextlib.suppress(AssertionError, TimeoutError):
+        wait_until(lambda: not list_leaks(), timeout_s, interval_s=0.5)
+    return list_leaks()
