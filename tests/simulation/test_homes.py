@@ -11,6 +11,7 @@ from caravel.worker.scheduling.loads import measure_load
 from tests.faults.harness.graphs import build_fan_in, build_stencil
 from tests.simulation.promises import PromiseChecker
 from tests.simulation.runner import SimulatedRunner
+from tests.simulation.slow_workers import MeasuredWorker, use_worker_class
 from tests.simulation.system_scenario import patch_global_state
 from tests.simulation.test_fair_sharing import start_fault_free_system, submit_run
 from tests.simulation.workload import Behavior
@@ -160,6 +161,19 @@ def test_join_gets_another_collector(start_system, missing_counts, fault):
         collector.process.pause(12)
     else:
         collector.process.run_step(collector.start_drain)
+    wait_for_completion(system, get_record)
+    assert list_workers(system, get_record().header.run_id)[-1] != collector.worker_id
+    assert missing_counts[JOIN_INPUT_COUNT] <= 8
+
+
+def test_join_leaves_a_collector_that_has_become_slow(start_system, missing_counts):
+    with use_worker_class(MeasuredWorker):
+        system = start_system(worker_count=6)
+    get_record = submit_staggered_join(system)
+    system.clock.run_for(0.6)
+    (collector := find_collector(system)).cpu_speed = 0.5
+    system.clock.run_for(3)
+    assert collector.scheduler.state.speed.slow_resources == ("cpu",)
     wait_for_completion(system, get_record)
     assert list_workers(system, get_record().header.run_id)[-1] != collector.worker_id
     assert missing_counts[JOIN_INPUT_COUNT] <= 8
