@@ -10,7 +10,7 @@ from caravel.store.runs.remainders import RemainderTable
 from caravel.store.runs.table import RunTable
 from caravel.worker.data.second_sources import SecondSources
 from caravel.worker.execution.pin_requests import PinRequests
-from caravel.worker.scheduling.placement import Placer
+from caravel.worker.scheduling.moves import TaskMover
 from tests.faults.harness.records import CLUSTER_KEY, append_record
 
 # Each condition takes the method's result and arguments. Each replica records what it applies.
@@ -26,7 +26,7 @@ _PATHS = {
     "lineage copy": (LineageCopies, "_copy_if_due", lambda is_copied, *_: is_copied),
     "input sent to a collector": (RunHomes, "route_output", lambda result, *_: result[0]),
     "second source": (SecondSources, "_pop_idle_source", lambda source, _: source),
-    "late start": (Placer, "move_unstarted_tasks", lambda *_: True),
+    "late start": (TaskMover, "move_unstarted_tasks", lambda *_: True),
 }
 
 
