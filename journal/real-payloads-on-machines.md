@@ -5,3 +5,8 @@
 Groups, homes, collectors, speeds, remainders and spread results were each judged on one machine, where 20 workers saturate the 32 cores and the store has three hosts.
 Do they hold together where each worker has its own CPU and link and there are many shards, and which delay is the largest then?
 A third of the main job's size answers that: 80 worker machines, 9 store machines and 2 client machines.
+
+## The second question
+
+In that measurement the groups fell apart, and results were not spread yet. Do groups hold with a higher price for leaving them, is an even stricter one better,
+does the exclusion of slow workers pay at this load, and what is left of the saving? The simulator has no steal time and no store links, so it needs the same 91 machines.
