@@ -67,7 +67,8 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 
 ## Faults
 
-- [immediate-restores](immediate-restores.md): Restoring a lost worker's lineage at once, or keeping second copies.
+- [planned-recovery](planned-recovery.md): One plan for all lost and evicted outputs, copies that bound a lineage, and the silent loss of many machines.
+- [immediate-restores](immediate-restores.md): Restoring a lost worker's lineage at once, or keeping second copies. *Partly superseded* by planned-recovery.
 - [stalls-after-faults](stalls-after-faults.md): Sound runs that a fault stalled, and time bounds for the checks.
 - [recovery](recovery.md): Lost outputs, retries and faulty workers.
 - [recovery-delay](recovery-delay.md): The time that a fault costs a run. *Partly superseded* by immediate-restores.

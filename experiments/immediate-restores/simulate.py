@@ -117,6 +117,18 @@ def simulate_mix(options, seed):
     return samples, counts
 
 
+def simulate_seeds(simulate_seed, options):
+    logging.disable(logging.WARNING)
+    samples, counts = defaultdict(list), Counter()
+    with multiprocessing.get_context("fork").Pool(options.process_count) as pool:
+        simulate = functools.partial(simulate_seed, options)
+        for seed_samples, seed_counts in pool.imap(simulate, range(options.seed_count)):
+            counts += seed_counts
+            for name, values in seed_samples.items():
+                samples[name] += values
+    return samples, counts
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--fault", choices=["none", "kill", "pause", "reset"], default="kill")
@@ -128,14 +140,7 @@ def main():
     parser.add_argument("--seed-count", type=int, default=16)
     parser.add_argument("--process-count", type=int, default=4)
     options = parser.parse_args()
-    logging.disable(logging.WARNING)
-    samples, counts = defaultdict(list), Counter()
-    with multiprocessing.get_context("fork").Pool(options.process_count) as pool:
-        simulate = functools.partial(simulate_mix, options)
-        for seed_samples, seed_counts in pool.imap(simulate, range(options.seed_count)):
-            counts += seed_counts
-            for name, values in seed_samples.items():
-                samples[name] += values
+    samples, counts = simulate_seeds(simulate_mix, options)
     for name, values in samples.items():
         print(f"{name}: mean={sum(values) / len(values):.3f}", summarize_samples(values))
     moved_kb_per_task = round(counts["bytes"] / counts["tasks"] / 1e3)

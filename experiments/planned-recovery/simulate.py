@@ -4,11 +4,8 @@ Usage: PYTHONPATH=src:. python experiments/planned-recovery/simulate.py --lost-s
 """
 
 import argparse
-import functools
 import importlib
-import logging
 import math
-import multiprocessing
 from collections import Counter, defaultdict
 
 from benchmarks.harness.statistics import summarize_samples
@@ -16,7 +13,7 @@ from benchmarks.workloads.arrivals import generate_arrivals
 from tests.simulation import environment, test_fair_sharing
 from tests.simulation.system_scenario import patch_global_state
 
-submit_workflow = importlib.import_module("experiments.immediate-restores.simulate").submit_workflow
+harness = importlib.import_module("experiments.immediate-restores.simulate")
 
 START_S, FAULT_S, PAUSE_S, SLOT_COUNT = 5, 15, 25, 8
 environment.MAX_STEP_COUNT = math.inf
@@ -41,7 +38,9 @@ def simulate_mix(options, seed):
     )
     workflows = [arrival.build_workflow() for arrival in arrivals]
     for arrival, workflow in zip(arrivals, workflows, strict=True):
-        clock.call_later(START_S + arrival.time_s, submit_workflow, system, workflow, arrival.user)
+        clock.call_later(
+            START_S + arrival.time_s, harness.submit_workflow, system, workflow, arrival.user
+        )
     for worker in system.list_live_workers()[: round(options.lost_share * options.workers)]:
         clock.call_later(FAULT_S, worker.process.pause, PAUSE_S)
     with patch_global_state(system, seed):
@@ -86,18 +85,12 @@ def parse_options():
     parser.add_argument("--max-run-size", type=int, default=600)
     parser.add_argument("--listed-delay", type=float, default=math.inf)
     parser.add_argument("--seed-count", type=int, default=6)
+    parser.add_argument("--process-count", type=int, default=3)
     return parser.parse_args()
 
 
 def main():
-    options, samples, counts = parse_options(), defaultdict(list), Counter()
-    logging.disable(logging.WARNING)
-    with multiprocessing.get_context("fork").Pool(3) as pool:
-        simulate = functools.partial(simulate_mix, options)
-        for seed_samples, seed_counts in pool.imap(simulate, range(options.seed_count)):
-            counts += seed_counts
-            for name, values in seed_samples.items():
-                samples[name] += values
+    samples, counts = harness.simulate_seeds(simulate_mix, parse_options())
     for name, values in samples.items():
         print(f"{name}: count={len(values)}", summarize_samples(values))
     print(dict(counts))
