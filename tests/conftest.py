@@ -27,9 +27,12 @@ hypothesis.settings.register_profile(
 )
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster():
-    """A cluster shared by all tests of a pytest process. A test that harms nodes starts its own."""
+    """A cluster shared by a module's tests. A test that harms nodes starts its own.
+
+    One for the whole session would grow by gigabytes of templates, in each pytest process.
+    """
     with caravel.LocalCluster(workers=4, slots=2) as local_cluster:
         yield local_cluster
 
