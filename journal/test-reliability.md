@@ -116,3 +116,4 @@ by 0.7 s, two of its cases failed before that change, and none after it. Its fou
 
 `test_output_of_a_task_is_the_result_of_its_graph[sequential]` exceeded the suite's 300 s once, at a load of over 100 on 32 cores. It takes 7 s alone, and 63 s
 after the collection of all tests. Most of that is the capture of state in its 1,100 nested binds; why that grows was not traced. Its limit is now 900 s.
+The cause was [found later](ci-duration.md#two-slow-tests-had-one-cause), and the limit is 300 s again.
