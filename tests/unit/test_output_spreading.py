@@ -77,7 +77,9 @@ class FakeLink:
         if self._fault == "minority" and self._replica_index:
             raise BlobTransferError("the connection closed")
         is_slow = self._fault == "busy" or (self._fault, self._replica_index) == ("uneven", 1)
-        return BlobBacklog(1.0 if is_slow else 0.01, has_space=self._fault != "full")
+        return BlobBacklog(
+            1.0 if is_slow else 0.01 + 0.002 * self._replica_index, has_space=self._fault != "full"
+        )
 
 
 @pytest.fixture(autouse=True)
@@ -114,6 +116,16 @@ async def test_slow_replica_of_the_first_choice_is_ordered_last():
     assert await store.save_output() == (FIRST_INDEX, [])
     [(_, hints)] = store.uploads
     assert (hints.replica_indices[-1], hints.result_size) == (1, 100 * len(DATA))
+
+
+@run_in_event_loop
+async def test_similar_replicas_share_the_first_position():
+    store = FakeStore({})
+    store.pins.shard_counts[0] = 1
+    for task_index in range(0, 120, 4):
+        await store.save_output(build_spec(task_index))
+    counts = Counter(hints.replica_indices[0] for _, hints in store.uploads)
+    assert max(counts.values()) <= 12
 
 
 @pytest.mark.parametrize("fault", ["busy", "full", "minority", "leaderless"])

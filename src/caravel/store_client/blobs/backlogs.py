@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import random
 import time
 from typing import NamedTuple
 
@@ -15,18 +14,29 @@ from caravel.store_client.blobs.link import BlobLink
 PROBE_TIMEOUT_S = 1.0
 # After a majority of one shard has answered, the other replicas get the same time again, plus this.
 _PROBE_MARGIN_S = 0.02
-# Without it, simultaneous writers would all choose the same two of three similar replicas.
-_MAX_JITTER_FACTOR = 2.0
+# Simultaneous writers see equal backlogs, and would all choose the best. So they keep their evenly
+# spread first choices, unless another is better by this factor and this time.
+_MIN_GAIN_FACTOR = 1.5
+_MIN_GAIN_S = 0.02
 
 
 class ShardBacklog(NamedTuple):
     shard_index: int
     duration_s: float  # Until a majority would have the blob.
-    replica_indices: list[int]  # The best first.
+    replica_indices: list[int]  # In the order of preference.
 
 
-async def measure_backlogs(links: dict[int, list[BlobLink]], blob_size: int) -> list[ShardBacklog]:
-    """Return, in the order of `links`, the shards of which a majority answers and has space."""
+def is_clearly_slower(duration_s: float, other_duration_s: float) -> bool:
+    return duration_s > _MIN_GAIN_FACTOR * other_duration_s + _MIN_GAIN_S
+
+
+async def measure_backlogs(
+    links: dict[int, list[BlobLink]], blob_size: int, rotation: float
+) -> list[ShardBacklog]:
+    """Return, in the order of `links`, the shards of which a majority answers and has space.
+
+    `rotation`, from 0 to 1, selects the first of a shard's replicas that are about equally fast.
+    """
     durations_s = {index: [math.inf] * len(shard_links) for index, shard_links in links.items()}
 
     async def probe_replica(shard_index: int, replica_index: int, link: BlobLink) -> None:
@@ -36,7 +46,7 @@ async def measure_backlogs(links: dict[int, list[BlobLink]], blob_size: int) -> 
                 durations_s[shard_index][replica_index] = result.duration_s
 
     def list_backlogs() -> list[ShardBacklog]:
-        backlogs = (_summarize_shard(*item) for item in durations_s.items())
+        backlogs = (_summarize_shard(*item, rotation) for item in durations_s.items())
         return [backlog for backlog in backlogs if backlog.duration_s < math.inf]
 
     start_time = time.monotonic()
@@ -58,7 +68,9 @@ async def measure_backlogs(links: dict[int, list[BlobLink]], blob_size: int) -> 
     return list_backlogs()
 
 
-def _summarize_shard(shard_index: int, durations_s: list[float]) -> ShardBacklog:
-    keys = [duration_s * random.uniform(1, _MAX_JITTER_FACTOR) for duration_s in durations_s]
-    replica_indices = sorted(range(len(keys)), key=keys.__getitem__)
-    return ShardBacklog(shard_index, sorted(durations_s)[len(keys) // 2], replica_indices)
+def _summarize_shard(shard_index: int, durations_s: list[float], rotation: float) -> ShardBacklog:
+    count = len(durations_s)
+    majority_s = sorted(durations_s)[count // 2]
+    indices = [(int(rotation * count) + offset) % count for offset in range(count)]
+    indices.sort(key=lambda index: is_clearly_slower(durations_s[index], majority_s))
+    return ShardBacklog(shard_index, majority_s, indices)

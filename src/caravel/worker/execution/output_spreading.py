@@ -15,7 +15,7 @@ from caravel.protocol.errors import CaravelError, ClusterUnavailableError
 from caravel.protocol.identifiers import build_output_blob_id, get_shard_index
 from caravel.protocol.limits import KIB
 from caravel.protocol.tasks import BlobReceipt, TaskSpec
-from caravel.store_client.blobs.backlogs import ShardBacklog, measure_backlogs
+from caravel.store_client.blobs.backlogs import ShardBacklog, is_clearly_slower, measure_backlogs
 from caravel.store_client.blobs.client import BlobClient
 from caravel.store_client.blobs.concurrency import cancel_tasks
 from caravel.store_client.blobs.majority_upload import MAX_UNRELAYED_SIZE
@@ -27,10 +27,6 @@ logger = logging.getLogger(__name__)
 
 MIN_SPREAD_RESULT_SIZE = 32_000_000
 MIN_SPREAD_BLOB_SIZE = 256 * KIB  # Smaller ones share requests, and a pin would double their cost.
-# Simultaneous writers see equal backlogs, so they keep their evenly spread first choices unless
-# the second is better by this factor and this time.
-_MIN_GAIN_FACTOR = 1.5
-_MIN_GAIN_S = 0.02
 # Another shard also gets an upload that is this late, and the first to finish counts.
 MIN_HEDGE_DELAY_S = 1.0
 _HEDGE_DURATION_FACTOR = 3
@@ -123,7 +119,7 @@ class OutputSpreader:
         with self.queue.track_small_upload() if is_small_result else contextlib.nullcontext():
             # A chain is as slow as its slowest replica, so avoiding one is worth a round trip.
             if size > MAX_UNRELAYED_SIZE and (
-                backlog := await self._choose_shard([shard_index], size)
+                backlog := await self._choose_shard(spec, [shard_index], size)
             ):
                 hints = UploadHints(replica_indices=backlog.replica_indices)
             blobs = {build_output_blob_id(spec.run_id, digest): data}
@@ -134,7 +130,7 @@ class OutputSpreader:
         own_index = get_shard_index(upload.spec.run_id)
         for first_choices in (list_first_choices(upload.spec, len(self._shards)), []):
             candidates = self._select_candidates(upload, first_choices)
-            if backlog := await self._choose_shard(candidates, len(upload.data)):
+            if backlog := await self._choose_shard(upload.spec, candidates, len(upload.data)):
                 self._start_attempt(upload, backlog)
                 if saved_output := await self._wait_for_attempts(upload, backlog.duration_s):
                     return saved_output
@@ -161,14 +157,17 @@ class OutputSpreader:
             and self._suspected_until.get(index, 0.0) <= now
         ][:2]
 
-    async def _choose_shard(self, candidates: list[int], size: int) -> ShardBacklog | None:
+    async def _choose_shard(
+        self, spec: TaskSpec, candidates: list[int], size: int
+    ) -> ShardBacklog | None:
         links = {index: self._blob_client.list_links(index) for index in candidates}
-        backlogs = await measure_backlogs(links, size)
+        # Another irrational factor than that of the shard, and an offset that differs between runs.
+        rotation = (spec.task_index * math.sqrt(2) + int(spec.run_id[-2:], 16) / 256) % 1
+        backlogs = await measure_backlogs(links, size, rotation)
         if len(backlogs) < 2:
             return next(iter(backlogs), None)
         first, second = backlogs
-        is_second_better = _MIN_GAIN_FACTOR * second.duration_s + _MIN_GAIN_S < first.duration_s
-        return second if is_second_better else first
+        return second if is_clearly_slower(first.duration_s, second.duration_s) else first
 
     def _estimate_duration_s(self, upload: _Upload, backlog_s: float) -> float:
         """If this worker's own link is the bottleneck, a second attempt only slows the first."""
