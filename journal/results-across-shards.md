@@ -43,7 +43,7 @@ Costs of this choice:
 ## The writer
 
 The first choice of a shard is the task index times the golden ratio, which is even for any stride. Simultaneous writers all see empty backlogs,
-so two random choices would be no better than one. The second choice wins if its backlog is 1.5 times shorter. The probe also orders the replicas.
+so two random choices would be no better than one. The second choice wins if its backlog is 1.5 times shorter. Replicas rotate likewise, and a clearly slower one goes last.
 
 The first version only spread the blobs. Each row adds one change, on three cores of a busy machine, with 12 store hosts in four shards and links of 10 MB/s.
 Cells are from two to five maps, and a small run of 1 MB starts during each.
@@ -66,12 +66,27 @@ Wrong guesses:
 4. *Leftover blobs in a test were leaked pins.* The test opened `small.sqlite`, so the replica revoked its receipts and writers moved on. It showed that
    an abandoned copy stayed for ten minutes. The writer now asks for its deletion.
 
+5. *The replica with the best estimate should go first.* Every writer chose the same one, whose outbound link then relayed most of the map. On three hosts,
+   500 MB took 2.5 to 3.2 s, against 2.3 to 2.9 s without any probe and a limit of 1.85 s. With the rotation and the later last copy, 141 MB on links of 40 MB/s took
+   2.5 to 3.0 s, against 2.7 to 3.8 s before, 2.7 to 3.5 s without a probe, and a limit of 2.35 s. Those are six maps each, in sequence, on a busy machine.
+6. *Four uploads fill a worker's link.* Between loaded machines one reaches 36 to 80 MB/s, so a worker now sends eight. That change was not measured by itself.
+
+Two more changes, each measured alone:
+
+| Change | Case | Before, s | After, s |
+|---|---|---|---|
+| A small result above 4 MiB probes its own shard's replicas too | 8 MB, links of 50 MB/s, one replica at 10 MB/s; 14 runs | 0.8-0.9 in nine runs, else 0.2-0.3 | 0.18-0.26, after 0.85 for the first |
+| The last copy starts after 3 s, not 0.5 s. A replica orders only its own flows, and a machine has three replicas. | 1 GB in four waves, nine hosts at 180 MB/s; from the last function, six maps | 0.32-0.64 | 0.16-0.47 |
+
+With one of 12 hosts at a fifth of the others' rate, a map took 1.5 to 1.8 s, as without it.
+
 Placement does not count the upload. 48 tiles of a few milliseconds sometimes stayed on one worker, and took 11 s instead of 1.8.
 
 ## Measurements
 
 `benchmarks.saving --link-mbit 1440 --store-hosts 24 --shards 24 --workers 32 --slots 5 --tiles 128 --tile-mb 7.8 --tile-s 0.5 --repeats 2`, on an idle 32-core VM with TLS.
-The store was on tmpfs, since 24 hosts would otherwise share one disk, and the links have no delay. Cells are the range of three alternating sessions.
+The store was on tmpfs, since 24 hosts would otherwise share one disk, and the links have no delay. Cells are the range of three alternating sessions,
+from before the last four changes above.
 
 | | Run's shard | All shards | Limit |
 |---|---|---|---|
@@ -82,6 +97,18 @@ The store was on tmpfs, since 24 hosts would otherwise share one disk, and the l
 | The slowest empty run beside the map, ms | 61-83 | 126-154 | 13 alone |
 
 Before, seven of eight small runs met an idle part of the store. Now each meets the map, for a sixth of the time.
+
+A client behind a link of 180 or 368 MB/s read 250 MB of arrays at 94 to 99% of it. At 20 MB/s, with 12 replicas sending at once, it reached only 60%.
+
+On 80 worker and nine store machines, with a third of the real-payload load, saving took 0.32 to 0.35 s of the mean critical path and 0.29 to 0.52 s in the slowest 2%, in three runs.
+One run of 0.5.0 had 0.69 and 0.51 s, and another, on slower links, 1.4 and 11.3 s. The slowest map took 1.8 to 2.3 s from its last function to its last commit, against 6.0 s in the first of those.
+
+What is left:
+
+- One worker can hold 300 MB of a map, which is a second of its link.
+- One blob moves through one chain, so 45 MB take 0.6 to 0.7 s there. Stripes would need a manifest.
+- On nine hosts at over two thirds of their links, a run of 13 MB beside a map took 0.4 to 0.6 s instead of 0.12, part of it waiting for a slot. The replicas of one machine
+  do not share their order, and nothing orders a relay's outbound link.
 
 ## Checks
 
