@@ -19,6 +19,7 @@ from tests.faults.harness.patches import (
     signal_after_return,
 )
 from tests.faults.harness.scenario import LIGHT_LOAD, RUN_TIMEOUT_S
+from tests.live_files import glob_paths
 from tests.support import wait_until
 
 SHARD_COUNT = 3
@@ -82,15 +83,14 @@ def start_spread_cluster(start_scenario):
         client.close()
 
 
-@pytest.mark.parametrize("subdirectory", ["", "blobs"])
-def test_result_survives_wiping_every_replica_in_turn(start_spread_cluster, subdirectory):
+def test_result_survives_wiping_every_replica_in_turn(start_spread_cluster):
     store = start_spread_cluster()
     cluster, (run, expected_result) = store.cluster, store.save_spread_map()
     for names in zip(*map(cluster.list_replicas, range(SHARD_COUNT)), strict=True):
         cluster.wait_until_recovered()
         cluster.stop_nodes(names)
         for name in names:
-            shutil.rmtree(cluster.get_directory(name) / subdirectory)
+            shutil.rmtree(cluster.get_directory(name))
         assert store.read_result(run) == expected_result
         cluster.start_nodes(names)
     cluster.wait_until_recovered()
@@ -98,6 +98,17 @@ def test_result_survives_wiping_every_replica_in_turn(start_spread_cluster, subd
     # Each remaining replica has repaired its copies, and serves them without a quorum.
     cluster.stop_nodes([*cluster.list_replicas(1)[:2], *cluster.list_replicas(2)[1:]])
     assert store.read_result(run) == expected_result
+
+
+def test_running_replica_repairs_the_blobs_that_it_holds_for_other_shards(start_spread_cluster):
+    """No replay of the log names the blobs here, so the replica must list its pins."""
+    store = start_spread_cluster()
+    store.save_spread_map()
+    store.cluster.wait_until_recovered()
+    directory = store.cluster.get_directory(store.cluster.list_replicas(1)[0])
+    for path in glob_paths(directory, "blobs/v1/??/*"):
+        path.unlink()
+    wait_until(lambda: spreading.list_output_blobs(directory) == store.list_blobs(1))
 
 
 def test_output_outlives_its_run_while_another_run_references_it(start_spread_cluster):
