@@ -4,7 +4,7 @@ Figures are from single runs on three cores of a machine that other tests satura
 
 ## A shared input was unpickled for each task
 
-200 tasks of 50 ms read one output, a table of 50,000 records (3 MB), on four slots. They took 11.2 s, against 3.1 s with a `functools.cache` loader.
+200 tasks of 50 ms read one output, a table of 50,000 records (3 MB), on four slots. They took 11.2 s, against 3.1 s with a `functools.cache` loader, and now take 3.9 s against 2.8 s.
 Executors already kept slow [literal arguments](shared-model.md), so outputs with several readers now use that cache, keyed by run, function and digest.
 
 | For this table | CPU time |
@@ -25,6 +25,9 @@ The cache loads again whenever it cannot show that a task gets what a load would
 - **Size.** The limit counted serialized bytes, a tenth of this table's memory. It now adds 512 bytes per container.
 - **Large arrays beside a slow object.** A 30 MB raster that loads in 2 ms would have been copied and hashed for its third reader. The loads must first have cost 1 ms per MB.
 
+Lists of instances, dicts and sets of strings, Shapely geometries and a fitted forest are kept. A pandas or GeoPandas frame was not, in a trial that read one row:
+probably because a read fills its caches. As a global, the table takes 5.7 s instead of 8.8 s, of which 2.4 s are the comparisons of 200 binds.
+
 ## A global with 2,000 arrays
 
 The guess was the 2,000 IDs in each task's description. But each executor spent 45 s on its second task. Each array had its own file and mapping, and protecting
@@ -44,3 +47,51 @@ It was not built, because a sweep that changes one array would then store a whol
 
 The worker subtracts the time at which it sent a task from the time at which the function started. So `load` includes a setup function that the executor
 began before the task arrived, and costs the executor nothing. Below 1 ms it is not recorded.
+
+## One model for many runs
+
+40 runs of 32 tasks pass one array of 60 MB to 8 workers and 4 shards. Each run read it again on each worker, and the client copied and hashed it for each run.
+One run with all 1,280 tasks takes 3.1 s.
+
+| Step | The 40 runs | Client CPU per submission |
+|---|---|---|
+| Before | 19.5 s | 120 ms: 47 for SHA-256, 35 for the copy, 28 for Python's hash of it |
+| Workers share the copy; a seeded XXH3 digest finds the SHA-256 of a repeated literal | 6.1 s | |
+| The client keeps the bytes of a repeated argument, and compares them | 4.6, 5.7 s | |
+
+With an earlier run's output instead of a literal, the 40 runs took 6.1 s before, and 2.7 s now.
+
+**On the worker,** objects keep their keys by run, and a run translates some keys to a content key: its user and a blob ID. So pins, spilling, eviction and transfers are unchanged.
+
+| Option | Outcome |
+|---|---|
+| One pseudo-run per user that owns the literals | Not built: it cannot serve outputs, whose keys have a task index |
+| One object per run, on a shared buffer | Not built: the eviction queues would count its size once per run |
+| One read that outlives its runs | Not built: a run would depend on another run's shard and failure handling |
+| Each read belongs to one run. Others wait while its shard answers, and then read from their own. | Chosen |
+
+- Two equal outputs of an earlier run have one blob ID. With one extent for both, a task's write to one showed in the other. So only one key of a run may claim a content.
+- SHA-256 would make sharing between users safe for literals. But a fast start would reveal that another user has sent those bytes.
+- Idle contents do not count in the worker's load, or an idle worker would poll its shards as a busy one does.
+
+**In the client,** a replica already skipped a blob that it had. But concurrent submissions all found it missing, and a random majority could include the replica that
+copies it 0.5 s later. An upload now waits for an equal one, and a literal keeps its majority until a shard refuses stale receipts.
+
+Keeping the argument's snapshot would have needed no comparison, but a snapshot holds the user's array, which then could not be freed.
+
+**Not built: relaying.** Each worker reads its one copy from the store. A literal has no holder and no size in a task's description, and a download verifies XXH3, not SHA-256.
+On 64 workers the first run still takes 3.8 GB from one shard's three links.
+
+## 381 MiB of literals
+
+The mean of a chunked array in memory, on two workers. One run before the changes had these phases:
+
+| Phase | Seconds | Bound by |
+|---|---|---|
+| Compiling | 0.87 | One thread: 0.35 for copies, 0.30 for SHA-256, 0.13 for Python's hash |
+| Uploading | 0.78 | Three cores: two replicas each hash and write it |
+| Running | 0.6 | Each worker hashes its half |
+
+The guess was that the replicas are the problem, but the client alone was the longest phase. It now hashes large literals in up to eight threads, and finds equal ones by XXH3.
+That took the whole from 2.42 and 2.51 s to 2.13 and 2.16 s. Hashing, syncing two copies and computing in sequence takes 1.0 to 1.2 s.
+The three phases still follow each other. Uploading while compiling would overlap the first two. The store cannot be bypassed, since a saved run must outlive its client.

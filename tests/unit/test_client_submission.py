@@ -40,6 +40,9 @@ class ScriptedRouter:
         self.upload_count += 1
         return [BlobReceipt(0, 0, gc_epoch=self.upload_count)]
 
+    def change_literal_replicas(self):
+        pass
+
     def list_read_tokens(self, blob_ids):
         return []
 

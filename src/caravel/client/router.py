@@ -74,6 +74,7 @@ class ShardRouter:
         from caravel.store_client.blobs.client import BlobClient
 
         client = BlobClient(self.shards, self.credentials)
+        client.change_literal_replicas()
         if self.is_closed:
             client.close()
         return client

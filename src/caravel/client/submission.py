@@ -111,6 +111,7 @@ async def submit_compiled_graph(
         except StaleReceiptsError as error:
             if deadline.remaining_s < MIN_REPLY_TIME_S:
                 raise _build_unsaved_error(error) from None
+            router.blob_client.change_literal_replicas()
             await asyncio.sleep(STALE_RECEIPTS_DELAY_S)
             shard_index, request.receipts = await _prepare_shard(
                 router, graph, shard_index, may_move, deadline

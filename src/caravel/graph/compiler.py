@@ -30,7 +30,7 @@ from caravel.graph.traversal import (
 )
 from caravel.protocol import limits
 from caravel.protocol.errors import GraphError
-from caravel.protocol.identifiers import BlobId, compute_content_blob_id, compute_digest
+from caravel.protocol.identifiers import BlobId, compute_digest
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.protocol.run_metadata import RunMetadata, encode_metadata
@@ -39,6 +39,7 @@ from caravel.serialization.classes import register_class
 from caravel.serialization.context.capture import get_extended_context, override_variables
 from caravel.serialization.context.configuration_calls import check_configuration_calls
 from caravel.serialization.context.record import ClientContext
+from caravel.serialization.literal_ids import compute_literal_id, compute_literal_ids
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import serialize_environment
 from caravel.serialization.pickler import is_class_pickled_by_value
@@ -169,7 +170,7 @@ class BlobTable:
         self._free_inline_size = limits.MAX_TOTAL_INLINE_BLOB_SIZE
 
     def add_blob(self, data: bytes, blob_id: BlobId | None = None) -> BlobId:
-        blob_id = blob_id or compute_content_blob_id(data)
+        blob_id = blob_id or compute_literal_id(data)
         if blob_id not in self.inline_blobs:
             if len(data) <= min(limits.MAX_INLINE_BLOB_SIZE, self._free_inline_size):
                 self.inline_blobs[blob_id] = data
@@ -210,7 +211,8 @@ def build_plan(
     if Node.was_converted_to_str:
         _refuse_node_texts(graph, functions)
     templates, template_indices = _build_templates(functions, add_environment, blobs)
-    literal_blob_ids = [blobs.add_blob(bytes(blob)) for blob in graph.literal_blobs]
+    literals = list(map(bytes, graph.literal_blobs))
+    literal_blob_ids = list(map(blobs.add_blob, literals, compute_literal_ids(literals)))
     _add_function_literals(graph, functions, literal_blob_ids, blobs)
     successor_indices = _list_successors(graph.input_indices)
     task_template_indices = list(map(template_indices.__getitem__, functions.bindings))

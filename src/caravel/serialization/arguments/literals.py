@@ -7,6 +7,7 @@ from caravel.protocol.limits import (
     MAX_INLINE_LITERAL_SIZE,
     MAX_PACKED_LITERAL_SIZE,
 )
+from caravel.serialization.literal_ids import compute_literal_key
 from caravel.serialization.values import BUFFER_ALIGNMENT
 
 
@@ -30,9 +31,9 @@ class LiteralTable:
         return data if len(data) <= MAX_INLINE_LITERAL_SIZE else self.store_data(data)
 
     def store_data(self, data: bytes) -> BlobRange:
-        blob_range = self._ranges.get(data)
+        blob_range = self._ranges.get(key := compute_literal_key(data))
         if blob_range is None:
-            blob_range = self._ranges[data] = self._append_data(data)
+            blob_range = self._ranges[key] = self._append_data(data)
         return blob_range
 
     def _append_data(self, data: bytes) -> BlobRange:

@@ -21,6 +21,7 @@ from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.container_views import retry_with_detached_views
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.pickler import Dependency
+from caravel.serialization.repeated_literals import join_segments
 from caravel.serialization.task_state.capture import FunctionCapture, RootSet, intern_roots
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.global_paths import ObjectPath
@@ -240,7 +241,7 @@ def _serialize_whole_value(value: object, references: ReferenceCollector) -> Arg
         position is None
         or compute_segments_digest(segments) != running_task.input_digests[position]
     ):
-        return ArgumentSnapshot(b"".join(segments), None)
+        return ArgumentSnapshot(join_segments(value, segments), None)
     snapshot = ArgumentSnapshot(running_task.input_digests[position], None)
     snapshot.value, snapshot.is_unchanged_input = value, True
     return snapshot

@@ -9,8 +9,9 @@ from array import ArrayType
 from collections.abc import Iterable
 from typing import Any
 
-from caravel.protocol.identifiers import BlobId, compute_content_blob_id, compute_digest
+from caravel.protocol.identifiers import BlobId, compute_digest
 from caravel.protocol.limits import KIB
+from caravel.serialization.literal_ids import compute_literal_id
 from caravel.serialization.task_state.write_tracking import (
     ProtectedRange,
     is_anonymous_range,
@@ -70,7 +71,7 @@ class BufferCopy:
 
     @functools.cached_property
     def blob_id(self) -> BlobId:
-        return compute_content_blob_id(self.data)
+        return compute_literal_id(self.data)
 
 
 _monitors = weakref.WeakValueDictionary[tuple[int, int], ArrayMonitor]()

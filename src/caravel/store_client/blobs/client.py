@@ -24,6 +24,7 @@ from caravel.protocol.limits import MAX_DIRECT_BUCKET_UPLOAD_SIZE
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store_client.blobs.concurrency import run_pipelined
 from caravel.store_client.blobs.download import ReplicaDownload
+from caravel.store_client.blobs.equal_uploads import EqualUploads
 from caravel.store_client.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink, LinkPool
 from caravel.store_client.blobs.majority_upload import MAX_UNRELAYED_SIZE, Lag, MajorityUpload
 from caravel.store_client.blobs.sending import (
@@ -85,6 +86,8 @@ class BlobClient:
         )
         self._saved_part_counts = Counter[int]()  # In a bucket, by shard index.
         self._lags: dict[BlobId, Lag] = {}  # By the first blob of an upload.
+        self._equal_uploads = EqualUploads()
+        self.change_literal_replicas = self._equal_uploads.change_replicas
         self._open_groups: dict[int, _UploadGroup] = {}  # By shard index.
         # Clients prefer different replicas, which spreads reads with one connection per shard.
         self._replica_offset = _random.getrandbits(16)
@@ -106,7 +109,10 @@ class BlobClient:
         operation = f"uploading blob_count={len(blobs)} to {shard_index=}"
         size = sum(map(len, blobs.values()))
         if size > MAX_BATCHED_BLOB_SIZE:
-            async with _limit_duration(operation, timeout_s, {}) as failures:
+            async with (
+                _limit_duration(operation, timeout_s, {}) as failures,
+                self._equal_uploads.follow_first_upload(shard_index, blobs),
+            ):
                 return await self._upload_blobs(shard_index, blobs, failures, hints)
         group = self._open_groups.get(shard_index)
         if group is None or group.size + size > MAX_UNCONDITIONAL_BATCH_SIZE:
@@ -299,12 +305,11 @@ class BlobClient:
                 shard_index, [index], lambda link, _: upload(link), failures
             )
 
-        # A fixed order reuses connections. A random one spreads large blobs, and lets a repeat
-        # avoid a replica with stale receipts.
+        # A fixed order reuses connections. Another one spreads large blobs.
         size = sum(part.blob_size for part in parts if isinstance(part, BufferSource))
         competing_size = max(self._streaming_size + size, hints.result_size)
         is_relayed = size > 0 and competing_size > MAX_UNRELAYED_SIZE
-        rotation = _random.getrandbits(16) if is_relayed else 0
+        rotation = self._equal_uploads.select_rotation(parts) if is_relayed else 0
         indices = hints.replica_indices or self._order_replicas(shard_index, rotation)
         links = {index: self._get_link(shard_index, index) for index in indices}
         self._streaming_size += size

@@ -9,6 +9,7 @@ class DataCounters(msgspec.Struct):
     sent_bytes: int = 0
     received_bytes: int = 0
     second_source_bytes: int = 0  # Of `received_bytes`, from outside the tree of relays.
+    store_read_bytes: int = 0  # Literals, large code and stored outputs.
     prefetched_bytes: int = 0
     spilled_bytes: int = 0
     evicted_bytes: int = 0

@@ -67,8 +67,10 @@ class LocalFetchStorage:
         async def read_and_report() -> None:
             storage_error = None
             try:
-                async with self._read_slots:
-                    await self._read_stored_output(key, reference)
+                async with self._store.reads.acquire_read(key) as is_needed:
+                    if is_needed:
+                        async with self._read_slots:
+                            await self._read_stored_output(key, reference)
             except StorageFullError as error:
                 storage_error = error
             except (CaravelError, OSError) as error:
@@ -105,10 +107,13 @@ class LocalFetchStorage:
             await self._store.add_data(key, data, is_primary=False)
             return
         buffer = await self._store.allocate_buffer(size)
+
+        def get_view(_: int) -> memoryview:
+            self._store.record_store_read(key, size)
+            return buffer.map_view()
+
         try:
-            await self._blob_reader.read_blob(
-                run_id, blob_id, timeout_s, lambda size: buffer.map_view()
-            )
+            await self._blob_reader.read_blob(run_id, blob_id, timeout_s, get_view)
             buffer.retain()
             self._store.add_buffer(key, buffer, is_primary=False)
         finally:

@@ -15,6 +15,7 @@ from caravel.worker.data.clock import LoopClock
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey, StoredObject
+from caravel.worker.data.shared_reads import SharedReads
 from caravel.worker.data.spill import SpillDirectory
 from caravel.worker.data.spill_verification import find_corrupt_objects
 
@@ -27,6 +28,7 @@ class LocalStore(ObjectStore):
         self._copy_threads = ThreadPoolExecutor(COPY_THREAD_COUNT, "caravel-copy")
         self.spill = SpillDirectory(spill_directory, counters)
         super().__init__(memory_limit, LoopClock(), self.arena, self.spill, counters)
+        self.reads = SharedReads(self)
 
     async def allocate_buffer(self, size: int) -> Buffer:
         """Return an arena extent or else a spill file. Raises `StorageFullError`."""
@@ -55,6 +57,11 @@ class LocalStore(ObjectStore):
                 self.add_buffer(key, buffer, is_primary)
         finally:
             buffer.release()
+
+    def record_store_read(self, key: ObjectKey, size: int) -> None:
+        """The store has begun to send the `size` bytes of `key`."""
+        self._counters.store_read_bytes += size
+        self.reads.record_first_chunk(key, size)
 
     async def verify_spilled(
         self, objects: Iterable[StoredObject], is_replaceable: bool = False

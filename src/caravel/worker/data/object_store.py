@@ -11,16 +11,19 @@ from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.memory_manager import ExtentSource, MemoryManager, SpillDisk
 from caravel.worker.data.objects import BLOB_TASK_INDEX, ObjectKey, StoredObject
+from caravel.worker.data.shared_contents import ContentKey, SharedContents
 
 
 class _RunObjects:
-    __slots__ = ("by_key", "fetched_indices", "lineage_keys", "primaries")
+    __slots__ = ("by_key", "claims", "content_keys", "fetched_indices", "lineage_keys", "primaries")
 
     def __init__(self) -> None:
         self.by_key: dict[ObjectKey, StoredObject] = {}
         self.primaries: dict[int, ObjectKey] = {}  # By task index.
         self.fetched_indices: set[int] = set()  # Of the outputs that have several readers.
         self.lineage_keys: dict[int, ObjectKey] = {}  # By task index, also if not yet stored.
+        self.content_keys: dict[ObjectKey, ContentKey] = {}
+        self.claims: set[ContentKey] = set()  # The values of `content_keys`.
 
 
 class ObjectStore:
@@ -35,6 +38,7 @@ class ObjectStore:
         self.memory = MemoryManager(
             memory_limit, clock, arena, spill, counters, self._remove_object, self.unpin_objects
         )
+        self.shared = SharedContents(clock, self._remove_object)
         self._counters = counters
         self._runs: dict[RunId, _RunObjects] = {}
 
@@ -54,8 +58,25 @@ class ObjectStore:
         self._add_object(StoredObject(key, data, is_primary=False))
 
     def get_object(self, key: ObjectKey) -> StoredObject | None:
-        run = self._runs.get(key[0])
-        return None if run is None else run.by_key.get(key)
+        if (run := self._runs.get(key[0])) is None:
+            return None
+        if (stored := run.by_key.get(key)) is None and (content_key := run.content_keys.get(key)):
+            return self.shared.objects.get(content_key)
+        return stored
+
+    def claim_content(self, key: ObjectKey, content_key: ContentKey) -> None:
+        """Let `key` name the object that other runs have read, or will read, as `content_key`.
+
+        Only one key of a run does, since two inputs in one extent would show each other's writes.
+        """
+        run = self._track_run(key[0])
+        if content_key not in run.claims and key not in run.content_keys:
+            run.content_keys[key] = content_key
+            run.claims.add(content_key)
+            self.shared.add_claim(content_key)
+
+    def get_content_key(self, key: ObjectKey) -> ContentKey | None:
+        return run.content_keys.get(key) if (run := self._runs.get(key[0])) else None
 
     def mark_awaited(self, key: ObjectKey) -> bool:
         """Return whether `key` is stored, and if so prevent its eviction until it is pinned.
@@ -92,10 +113,10 @@ class ObjectStore:
         stored = self.get_object(key)
         if stored is None:
             return False
-        stored.is_cacheable = reader_count > 1
+        stored.is_cacheable = reader_count > 1 or stored.content_key is not None
         if stored.is_cacheable:
             indices = self._runs[key[0]].fetched_indices
-            stored.is_reusable = key[1] in indices  # Its eviction was premature.
+            stored.is_reusable |= key[1] in indices  # Its eviction was premature.
             indices.add(key[1])
         stored.is_awaited = is_awaited
         return self.mark_awaited(key) if is_awaited else self.mark_prefetched(key)
@@ -103,7 +124,7 @@ class ObjectStore:
     def mark_primary(self, key: ObjectKey) -> bool:
         """Return whether `key` is stored, and if so prevent its eviction until it is consumed."""
         stored = self.get_object(key)
-        if stored is None:
+        if stored is None or stored.content_key is not None:
             return False
         stored.is_primary = True
         self._runs[key[0]].primaries[key[1]] = key
@@ -222,9 +243,14 @@ class ObjectStore:
         if run := self._runs.pop(run_id, None):
             for stored in run.by_key.values():
                 self._mark_removed(stored)
+            for stored in filter(None, map(self.shared.remove_claim, run.content_keys.values())):
+                if stored.is_spilled:
+                    self._remove_object(stored)
+                else:
+                    self.memory.requeue_object(stored)
 
     def count_objects(self) -> int:
-        return sum(len(run.by_key) for run in self._runs.values())
+        return sum(len(run.by_key) for run in self._runs.values()) + len(self.shared.objects)
 
     def _track_run(self, run_id: RunId) -> _RunObjects:
         return self._runs.get(run_id) or self._runs.setdefault(run_id, _RunObjects())
@@ -234,8 +260,13 @@ class ObjectStore:
         run = self._track_run(run_id)
         if stored.is_primary:
             run.primaries[task_index] = key
-        stored.is_lineage_copy = task_index in run.lineage_keys
-        existing = run.by_key.setdefault(key, stored)
+        content_key = None if stored.is_primary else run.content_keys.get(key)
+        if content_key and isinstance(stored.content, Buffer) and key not in run.by_key:
+            stored.content_key = content_key
+            existing = self.shared.objects.setdefault(content_key, stored)
+        else:
+            stored.is_lineage_copy = task_index in run.lineage_keys
+            existing = run.by_key.setdefault(key, stored)
         if existing is not stored:
             existing.is_primary |= stored.is_primary
             existing.is_awaited |= stored.is_awaited
@@ -244,7 +275,10 @@ class ObjectStore:
 
     def _remove_object(self, stored: StoredObject) -> None:
         if not stored.is_removed:
-            del self._runs[stored.key[0]].by_key[stored.key]
+            if stored.content_key is None:
+                del self._runs[stored.key[0]].by_key[stored.key]
+            else:
+                self.shared.discard_object(stored.content_key)
             self._mark_removed(stored)
 
     def _mark_removed(self, stored: StoredObject) -> None:

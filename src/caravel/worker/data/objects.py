@@ -20,6 +20,7 @@ class StoredObject:
 
     __slots__ = (
         "content",
+        "content_key",
         "is_awaited",
         "is_cacheable",
         "is_lineage_copy",
@@ -36,6 +37,7 @@ class StoredObject:
     def __init__(self, key: ObjectKey, content: bytes | Buffer, is_primary: bool) -> None:
         self.key = key
         self.content = content
+        self.content_key: tuple[bytes, BlobId] | None = None  # Set if it is in `SharedContents`.
         if isinstance(content, bytes):
             self.size, self.is_spilled = len(content), False
         else:

@@ -54,6 +54,7 @@ class DataPlane:
             **{f"worker_{name}_total": value for name, value in totals.items()},
             "worker_objects": self.store.count_objects(),
             "worker_object_memory_bytes": self.store.memory.used_size,
+            "worker_idle_content_bytes": self.store.shared.idle_size,
             "worker_peak_unevictable_bytes": self.store.memory.peak_unevictable_size,
             "worker_arena_resident_bytes": self.store.arena.get_resident_size(),
             "worker_spill_file_bytes": self.store.spill.size,

@@ -4,14 +4,14 @@ import asyncio
 import functools
 from collections import OrderedDict, defaultdict
 
-from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
+from caravel.protocol.identifiers import BlobId, RunId, build_output_blob_id, get_shard_index
 from caravel.protocol.limits import (
     MAX_CACHED_CODE_BLOB_SIZE,
     MAX_CODE_CACHE_SIZE,
     MAX_CONCURRENT_BLOB_READS,
     MAX_HEAP_OBJECT_SIZE,
 )
-from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.plan import USER_KEY_SIZE, TaskTemplate
 from caravel.protocol.tasks import TaskSpec
 from caravel.store_client.blobs.client import BlobClient
 from caravel.worker.data.buffers import Buffer
@@ -84,8 +84,22 @@ class BlobCache:
             for blob_id in blob_ids
             if blob_id is not None
             and blob_id not in self._code
-            and not self._store.mark_awaited(build_blob_key(spec.run_id, blob_id))
+            and not self._store.mark_awaited(key := build_blob_key(spec.run_id, blob_id))
+            and not (self._claim_content(spec, key, blob_id) and self._store.mark_awaited(key))
         ]
+
+    def claim_imported_outputs(self, spec: TaskSpec) -> None:
+        """Let `spec` read the copies of earlier runs' outputs that its user's other runs have."""
+        for item in spec.inputs:
+            if item.source_run_id and item.is_stored and item.size > MAX_HEAP_OBJECT_SIZE:
+                blob_id = build_output_blob_id(item.source_run_id, item.digest)
+                self._claim_content(spec, (spec.run_id, item.task_index, item.digest), blob_id)
+
+    def _claim_content(self, spec: TaskSpec, key: ObjectKey, blob_id: BlobId) -> bool:
+        """The leader has checked that the run's user may read the blob, and has set the key."""
+        if user_key := spec.template.client_key[:USER_KEY_SIZE]:
+            self._store.claim_content(key, (user_key, blob_id))
+        return bool(user_key)
 
     async def fetch_blobs(self, spec: TaskSpec) -> None:
         """Make the blobs of `spec` local. Raises `StorageFullError` or `BlobFaultError`.
@@ -107,8 +121,10 @@ class BlobCache:
             self._reads.pop(key).cancel()
 
     def _start_read(self, spec: TaskSpec, blob_id: BlobId, key: ObjectKey) -> asyncio.Task[None]:
-        is_literal = blob_id in spec.literal_blob_ids
-        read = asyncio.create_task(self._read_blob(spec.run_id, blob_id, is_literal))
+        if blob_id in spec.literal_blob_ids:
+            read = asyncio.create_task(self._read_literal(key))
+        else:
+            read = asyncio.create_task(self._read_blob(spec.run_id, blob_id, is_literal=False))
         self._reads[key] = read
         read.add_done_callback(functools.partial(self._remove_read, key))
         return read
@@ -116,6 +132,11 @@ class BlobCache:
     def _remove_read(self, key: ObjectKey, read: asyncio.Task[None]) -> None:
         if self._reads.get(key) is read:
             del self._reads[key]
+
+    async def _read_literal(self, key: ObjectKey) -> None:
+        async with self._store.reads.acquire_read(key) as is_needed:
+            if is_needed:
+                await self._read_blob(key[0], key[2], is_literal=True)
 
     async def _read_blob(self, run_id: RunId, blob_id: BlobId, is_literal: bool) -> None:
         """A large blob goes straight to an extent or a spill file, within the memory limit."""
@@ -127,11 +148,13 @@ class BlobCache:
             if buffers and buffers[0].size != size:
                 buffers.pop().release()
             if size <= max_heap_size:
+                self._store.reads.record_first_chunk(key, 0)
                 return memoryview(bytearray(size))
             if not buffers:
                 if (extent := self._store.memory.try_allocate(size)) is None:
                     raise _SpillFileNeededError(size)
                 buffers.append(extent)
+            self._store.record_store_read(key, size)
             return buffers[0].map_view()
 
         async def read_once(timeout_s: float) -> memoryview:

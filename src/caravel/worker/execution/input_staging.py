@@ -57,6 +57,7 @@ class InputStager:
     def fetch_inputs(self, spec: TaskSpec, urgency_key: float) -> bool:
         start = time.monotonic(), self.events.get_shard_period(spec.run_id)
         self._pool.expect_task(spec)
+        self._blobs.claim_imported_outputs(spec)
         if not self._blobs.has_blobs(spec):
             fetch = self._start_fetch(spec.run_id, spec.inputs, urgency_key, spec.relay)
             self._coroutines.start_coroutine(spec.run_id, self._complete_fetch(spec, fetch, start))

@@ -230,7 +230,7 @@ class TaskRunner:
         }
 
     def get_memory_size(self) -> int:
-        return self._store.memory.used_size
+        return self._store.memory.used_size - self._store.shared.idle_size
 
     def allocate_output(self, execution: PinnedExecution, size: int) -> None:
         execution.release_output_buffer()

@@ -1,0 +1,45 @@
+"""Computes the blob IDs of a client's literals. A repeated one costs only a fast hash."""
+
+import functools
+import os
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+import xxhash
+
+from caravel.protocol.identifiers import BlobId, compute_content_blob_id
+from caravel.protocol.limits import MAX_PACKED_LITERAL_SIZE, MIB
+
+_MAX_CACHED_ID_COUNT = 4096
+_MAX_THREAD_COUNT = 8
+_SIZE_PER_THREAD = 8 * MIB
+_SEED = int.from_bytes(os.urandom(8))
+
+
+def compute_literal_ids(blobs: Sequence[bytes]) -> list[BlobId]:
+    """SHA-256 releases the GIL, so large blobs are hashed in parallel."""
+    thread_count = min(sum(map(len, blobs)) // _SIZE_PER_THREAD, len(blobs), _MAX_THREAD_COUNT)
+    if thread_count <= 1:
+        return list(map(compute_literal_id, blobs))
+    with ThreadPoolExecutor(thread_count, "caravel-hash") as pool:
+        return list(pool.map(compute_literal_id, blobs))
+
+
+def compute_literal_key(data: bytes) -> bytes:
+    """Return bytes that only equal literals share in this process. They are fast to hash."""
+    return data if len(data) <= MAX_PACKED_LITERAL_SIZE else xxhash.xxh3_128_digest(data, _SEED)
+
+
+def compute_literal_id(data: bytes) -> BlobId:
+    if len(data) <= MAX_PACKED_LITERAL_SIZE:
+        return compute_content_blob_id(data)
+    blob_ids = _get_cache_entry(compute_literal_key(data))
+    if not blob_ids:
+        blob_ids.append(compute_content_blob_id(data))
+    return blob_ids[0]
+
+
+@functools.lru_cache(_MAX_CACHED_ID_COUNT)
+def _get_cache_entry(literal_key: bytes) -> list[BlobId]:
+    """The caller fills a new entry. As an argument, the data itself would stay in memory."""
+    return []
