@@ -128,6 +128,17 @@ def test_only_masked_elements_may_differ(has_session, dtype, axes):
     assert reproduce(build_value(lambda x: x.mask.put(1, True)), output) is None
 
 
+@pytest.mark.parametrize("build_array", [np.ma.array, pd.arrays.FloatingArray])
+def test_arrays_that_differ_only_below_their_masks_never_share_a_buffer(build_array):
+    def build_value(*values):
+        bands = [build_array(np.full(9000, value), mask=np.ones(9000, bool)) for value in values]
+        return *bands, build_session()
+
+    assert serialize(build_value(1.0, 1.0)).remainder
+    output = serialize(build_value(1.0, 7.0))
+    assert output.unverified_name and output.remainder is None
+
+
 def test_small_mask_in_the_remainder_must_equal_the_recomputed_one():
     def build_value(masked_count):
         return np.ma.array(np.zeros(900), mask=np.arange(900) < masked_count), build_session()

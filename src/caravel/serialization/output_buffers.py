@@ -40,6 +40,7 @@ class OutputBuffers:
     def __init__(self, pickler: OutputPickler) -> None:
         self._pickler = pickler
         self._masks: dict[int, Array] = {}  # By buffer index, in the order of the buffer's items.
+        self._digests: dict[int, bytes] = {}  # By buffer index.
         # Of the largest array whose masked elements are not in a buffer of its own, or else 0.
         self.exposed_size = 0
         indices = {id(array): index for index, array in pickler.buffer_arrays.items()}
@@ -62,8 +63,23 @@ class OutputBuffers:
         return bool(self._masks)
 
     def compute_digest(self, index: int) -> bytes:
-        buffer, mask = self._pickler.buffers[index], self._masks.get(index)
-        return xxhash.xxh3_128_digest(buffer) if mask is None else _hash_unmasked(buffer, mask)
+        if index not in self._digests:
+            buffer, mask = self._pickler.buffers[index], self._masks.get(index)
+            digest = (
+                xxhash.xxh3_128_digest(buffer) if mask is None else _hash_unmasked(buffer, mask)
+            )
+            self._digests[index] = digest
+        return self._digests[index]
+
+    def has_ambiguous_digests(self) -> bool:
+        """Return whether two buffers differ only below their masks, so a join could swap them."""
+        groups = collections.defaultdict[bytes, list[memoryview]](list)
+        for index in self._masks:
+            groups[self.compute_digest(index)].append(self._pickler.buffers[index])
+        return any(
+            len(buffers) > 1 and len(set(map(xxhash.xxh3_128_digest, buffers))) > 1
+            for buffers in groups.values()
+        )
 
     def select_array_indices(self, value: object) -> set[int]:
         """Return the buffers of the arrays and tensors that `value` holds.

@@ -69,6 +69,8 @@ class SerializedOutput:
         is_exposed = buffers.exposed_size >= MIN_OUT_OF_BAND_SIZE
         if not self.unverified_name or is_exposed or not self._is_remainder_small(indices):
             return
+        if buffers.has_ambiguous_digests():
+            return
         items: list[bytes | tuple[bytes]] = [
             (buffers.compute_digest(index),) if index in indices else bytes(buffer)
             for index, buffer in enumerate(pickler.buffers)
