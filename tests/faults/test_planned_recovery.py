@@ -28,9 +28,10 @@ def read_copied_size(config):
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "kill with election"])
-def test_stencil_is_recomputed_from_its_lineage_copies(start_scenario, fault):
+def test_chains_are_recomputed_from_their_lineage_copies(start_scenario, fault):
     scenario = start_scenario(workers=4)
-    shape = build_stencil(WIDTH, STAGE_COUNT)
+    # The neighbors of a stencil this small would cache all its outputs.
+    shape = [[]] * WIDTH + [[index] for index in range((STAGE_COUNT - 1) * WIDTH)]
     graph = build_uniform_graph(shape, payload_size=150_000, duration_s=TASK_DURATION_S)
     for task in graph.tasks[HELD_STAGE * WIDTH : (HELD_STAGE + 1) * WIDTH]:
         task.barrier = "continue"
