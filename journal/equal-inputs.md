@@ -57,7 +57,7 @@ One run with all 1,280 tasks takes 3.1 s.
 |---|---|---|
 | Before | 19.5 s | 120 ms: 47 for SHA-256, 35 for the copy, 28 for Python's hash of it |
 | Workers share the copy; a seeded XXH3 digest finds the SHA-256 of a repeated literal | 6.1 s | |
-| The client keeps the bytes of a repeated argument, and compares them | 4.6, 5.7 s | |
+| The client keeps the bytes of a repeated argument, and compares them | 4.6, 4.9, 5.7 s | 35 ms |
 
 With an earlier run's output instead of a literal, the 40 runs took 6.1 s before, and 2.7 s now.
 
@@ -93,5 +93,6 @@ The mean of a chunked array in memory, on two workers. One run before the change
 | Running | 0.6 | Each worker hashes its half |
 
 The guess was that the replicas are the problem, but the client alone was the longest phase. It now hashes large literals in up to eight threads, and finds equal ones by XXH3.
-That took the whole from 2.42 and 2.51 s to 2.13 and 2.16 s. Hashing, syncing two copies and computing in sequence takes 1.0 to 1.2 s.
+That took the whole from 2.42 and 2.51 s to 2.13 and 2.16 s. Copying into huge pages, as NumPy does, took it to 1.96, 2.08 and 2.13 s: a gain within the noise, although
+the copy of 60 MB fell from 35 to 16 ms. Hashing, syncing two copies and computing in sequence takes 1.0 to 1.2 s.
 The three phases still follow each other. Uploading while compiling would overlap the first two. The store cannot be bypassed, since a saved run must outlive its client.

@@ -9,6 +9,7 @@ from caravel.protocol.identifiers import compute_content_blob_id, generate_run_i
 from caravel.protocol.limits import MIB
 from caravel.serialization import literal_ids, repeated_literals
 from caravel.serialization.arguments.snapshots import snapshot_argument
+from caravel.serialization.large_bytes import MIN_HUGE_PAGES_SIZE, join_buffers
 from caravel.serialization.values import deserialize_value
 from caravel.worker.data import shared_contents, shared_reads
 from caravel.worker.data.objects import build_blob_key
@@ -132,3 +133,8 @@ def test_kept_arguments_have_a_bounded_size(monkeypatch):
     for array in arrays * 2:
         snapshot_argument(array)
     assert sum(len(data) for _, data in repeated_literals._entries.values()) // MIB == 4
+
+
+def test_large_buffers_are_joined_as_by_the_bytes_method():
+    buffers = [b"a", memoryview(os.urandom(MIN_HUGE_PAGES_SIZE)), memoryview(b""), b"\0b"]
+    assert {join_buffers(buffers)} == {b"".join(buffers)}

@@ -8,6 +8,7 @@ import itertools
 import weakref
 
 from caravel.protocol.limits import MIB
+from caravel.serialization.large_bytes import join_buffers
 from caravel.serialization.values import Segments
 
 MIN_KEPT_SIZE = 1 * MIB
@@ -21,11 +22,11 @@ def join_segments(value: object, segments: Segments) -> bytes:
     """Return the concatenation of `segments`, which are the present content of `value`."""
     *offsets, size = itertools.accumulate(map(len, segments), initial=0)
     if not MIN_KEPT_SIZE <= size <= MAX_TOTAL_KEPT_SIZE:
-        return b"".join(segments)
+        return join_buffers(segments)
     key = id(value)
     reference, data = _entries.pop(key, (None, b""))
     if len(data) != size or not all(map(data.startswith, segments, offsets)):
-        data = b"".join(segments)
+        data = join_buffers(segments)
     with contextlib.suppress(TypeError):  # The type has no weak references.
         kept_data = b"" if reference is None else data
         _entries[key] = weakref.ref(value, lambda _: _entries.pop(key, None)), kept_data

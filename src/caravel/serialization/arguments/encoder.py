@@ -20,6 +20,7 @@ from caravel.serialization.arguments.pickler import ArgumentPickler
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
 from caravel.serialization.canonical import NUMBER_TYPES
+from caravel.serialization.large_bytes import join_buffers
 from caravel.serialization.pickler import PICKLE_PROTOCOL, Dependency
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.state_reducers import Call
@@ -133,7 +134,7 @@ class ArgumentEncoder:
         if key not in self._bundles and large_parts and large_parts.isdisjoint(self._bundled_parts):
             self._bundled_parts |= large_parts
             call = Call(load_bundle, *map(pickle.PickleBuffer, key))
-            self._bundles[key] = b"".join(serialize_value(call))
+            self._bundles[key] = join_buffers(serialize_value(call))
         return self._bundles.get(key)
 
     def _find_passed_input(self, value: object) -> Dependency | None:
@@ -157,7 +158,7 @@ class ArgumentEncoder:
                 self._references.generators += value.references.generators
             return value.get_data(), value.parts
         if is_part or self._pickler.is_shareable(value):
-            return b"".join(serialize_value(value, self._references)), None
+            return join_buffers(serialize_value(value, self._references)), None
         return self._pickler.pickle_argument(value)
 
 
