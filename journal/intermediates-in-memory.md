@@ -107,5 +107,5 @@ An independent check ran 102 chains of rasterio, rioxarray, masked, pandas, GeoP
 
 - An object that a library itself keeps for all tasks, and that caches an array of 256 KiB or more, can fail a recomputation as the colormap did. No such case is known.
 - Uninitialized data that leaves its mask, as in `return masked.data, masked.mask`, now differs after a recomputation of the masked input. In 0.5.0 that input was stored.
-- If over 1,024 specs are in use together, a run's remainders can exceed 24 MiB. At 48 MiB the shard drops those above 512 bytes, and such an output is then as unprotected as on a full store.
+- If over 1,024 specs are in use together, a run's remainders can exceed 24 MiB. At 48 MiB the shard refuses the commits of those above 512 bytes, and their workers store the whole outputs. It first dropped them: see sharing-check.md.
 - A new leader's admission control does not count the remainders that were saved before its election.

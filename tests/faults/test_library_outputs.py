@@ -4,11 +4,14 @@ import functools
 import os
 import signal
 import time
+import types
 
 import numpy as np
 import pytest
+from msgspec.structs import force_setattr
 
 import caravel
+from caravel.store.runs.rules import CURRENT_RULES
 from tests import library_outputs as outputs
 from tests.support import wait_until
 
@@ -168,6 +171,29 @@ def test_cached_value_that_another_task_has_read_survives_a_crash(tmp_path, name
         (tmp_path / "gate").touch()
         first_description, second_description = run.result(300)
     assert first_description == second_description
+
+
+def lower_total_remainder_size():
+    """The specs of a wide map allow for more than their run's shard keeps."""
+    arguments = CURRENT_RULES, "max_total_remainder_size", 20_000
+    return types.SimpleNamespace(start=lambda: force_setattr(*arguments))
+
+
+def test_output_whose_remainder_exceeds_the_runs_total_is_stored(start_scenario, tmp_path):
+    def build_tile():
+        return os.urandom(9000).hex(), outputs.build_pixels(), outputs.build_session()
+
+    cluster = start_scenario(workers=1, patches=[lower_total_remainder_size]).cluster
+    with caravel.connect(cluster.cluster_file) as client:
+        run = client.submit(build_two_readers([build_tile] * 6, tmp_path / "gate"))
+        wait_until((tmp_path / "waiting").exists, 300)
+        cluster.stop_nodes(cluster.list_workers())
+        cluster.start_nodes(cluster.list_workers())
+        (tmp_path / "gate").touch()
+        first_reads, second_reads = run.result(300)
+        tasks = [task for task in run.list_tasks() if task.name.endswith("build_tile")]
+    assert first_reads == second_reads
+    assert sorted(task.restore_count for task in tasks) == [0] * 5 + [1]
 
 
 @caravel.task(retries=0)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from caravel.protocol import output_forms as limits
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.output_forms import CommittedForm, Remainder
+from caravel.protocol.tasks import BlobReceipt
 from caravel.store.runs.task_reports import read_task_definitions
 from tests.run_driver import RunDriver
 
@@ -79,12 +80,37 @@ def test_remainders_of_the_allowed_sizes_stay_within_the_total(monkeypatch):
     assert total_size * 0.9 < run.record.remainders.size <= total_size
 
 
-def test_run_drops_a_large_remainder_beyond_its_hard_limit():
+def test_run_refuses_the_commit_of_a_large_remainder_beyond_its_hard_limit():
     run = RunDriver([[], [0], [1], [2]])
     run.context.rules = replace(run.context.rules, max_total_remainder_size=15_000)
-    for index, size in enumerate([14_900, 9000, 500]):
-        run.commit_task("w1", index, bytes([index]), remainder=Remainder(bytes(size)))
+    run.commit_task("w1", 0, b"first", remainder=Remainder(bytes(14_900)))
+    fields = {"remainder": Remainder(bytes(9000)), "receipts": None}
+    assert run.commit_task("w1", 1, b"second", **fields).are_receipts_stale
+    assert run.record.outputs[1] is None
+    run.commit_task("w1", 1, b"second")
+    run.commit_task("w1", 2, b"third", remainder=Remainder(bytes(500)))
     assert [len(x.data) for x in run.record.remainders.remainders.values()] == [14_900, 500]
+
+
+def test_hard_limit_does_not_refuse_the_restore_of_a_kept_remainder():
+    fields = FIELDS | {"remainder": Remainder(bytes(9000))}
+    run = start_restore(**fields)
+    run.context.rules = replace(run.context.rules, max_total_remainder_size=9000)
+    run.claim_task("w2", 0)
+    assert run.commit_task("w2", 0, b"tile", **fields).restored_index == 0
+
+
+def test_hard_limit_refuses_the_replacement_of_an_unread_output():
+    run = RunDriver([[], [], [0, 1]])
+    run.context.rules = replace(run.context.rules, max_total_remainder_size=9000)
+    run.commit_task("w1", 0, b"tile", **FIELDS)
+    run.table.release_worker("w1", True)
+    run.claim_task("w2", 0)
+    fields = FIELDS | {"remainder": Remainder(bytes(9000))}
+    assert run.commit_task("w2", 0, b"other", **fields).are_receipts_stale
+    assert run.record.outputs[0].digest == b"tile"
+    run.commit_task("w2", 0, b"other", receipts=[BlobReceipt(0, 0, 0)])
+    assert (run.record.outputs[0].digest, run.record.outputs[0].is_stored) == (b"other", True)
 
 
 @pytest.mark.parametrize("may_read_code", [False, True])

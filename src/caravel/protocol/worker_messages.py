@@ -196,7 +196,8 @@ class CommandResult(Message):
     specs: list[TaskSpec]
     handles: list[TaskHandle]
     is_output_rejected: bool = False  # Another output is the committed one.
-    are_receipts_stale: bool = False  # Upload the output again, then commit again.
+    # Upload the output again, or for the first time if it has a remainder. Then commit again.
+    are_receipts_stale: bool = False
     run_id: RunId = ""
     committed_index: int | None = None  # Set by the first commit of that task.
     summary: RunSummary | None = None  # Set with `specs`, unless the run has finished.

@@ -22,17 +22,21 @@ class RemainderTable(Record):
         tables = self.remainders.copy(), self.bases.copy(), self.template_bases.copy()
         return RemainderTable(*tables, self.size)
 
+    def can_add(self, remainder: Remainder, max_size: int) -> bool:
+        """Only specs that are in use together, as those of a wide map, can reach `max_size`."""
+        size = len(remainder.data)
+        has_room = size <= limits.MIN_REMAINDER_SIZE_LIMIT or self.size + size <= max_size
+        return has_room and (not remainder.base_digest or remainder.base_digest in self.bases)
+
     def add_remainder(
         self, output: OutputReference, remainder: Remainder, template_index: int, max_size: int
     ) -> int:
-        """Return the added size. Only specs that are in use together can reach `max_size`."""
-        key, size, previous_size = _get_key(output), len(remainder.data), self.size
-        if size > limits.MIN_REMAINDER_SIZE_LIMIT and self.size + size > max_size:
+        """Return the added size."""
+        if not self.can_add(remainder, max_size):
             return 0
-        if remainder.base_digest:
-            if remainder.base_digest not in self.bases:
-                return 0
-        elif template_index not in self.template_bases and size <= limits.MAX_REMAINDER_BASE_SIZE:
+        key, size, previous_size = _get_key(output), len(remainder.data), self.size
+        may_be_base = not remainder.base_digest and size <= limits.MAX_REMAINDER_BASE_SIZE
+        if may_be_base and template_index not in self.template_bases:
             self.template_bases[template_index] = self.add_base(remainder.data)
         if key not in self.remainders:
             self.remainders[key] = remainder

@@ -111,7 +111,7 @@ def commit_restore(
 ) -> list[int] | None:
     """Apply the result of the current restore of `output`, and return the successors now ready.
 
-    Return None, and change nothing, if the result was uploaded and its receipts are stale.
+    Return None, and change nothing, if the result has stale receipts or a refused remainder.
     """
     task_index, worker_id, result = command.task_index, command.worker_id, command.output
     faults = run.get_fault_counts(task_index)
@@ -126,6 +126,8 @@ def commit_restore(
         if is_uploaded and run.context.rules.version >= 4:
             if not run.add_output_blob(output, result):
                 return None
+        elif not is_equal and run.must_refuse_remainder(result):
+            return None
         elif result.remainder:
             run.add_remainder(output, result.remainder)
         faults.restore_count += 1

@@ -224,7 +224,9 @@ class ActiveRun:
             format_version=output.format_version,
             value_digest=output.value_digest,
         )
-        if is_stored and not self.add_output_blob(reference, output):
+        if (is_stored and not self.add_output_blob(reference, output)) or (
+            not (is_stored or is_inline) and self.must_refuse_remainder(output)
+        ):
             return CommandResult(command.request_id, [], [], are_receipts_stale=True)
         if output.remainder:
             self.add_remainder(reference, output.remainder)
@@ -257,6 +259,11 @@ class ActiveRun:
             reason = get_storage_reason(output, is_run_output, is_checkpoint)
             add_stored_size(self.record.stored_sizes, reason, output.size)
         return True
+
+    def must_refuse_remainder(self, output: TaskOutput) -> bool:
+        """Its worker then uploads the whole output, and commits again."""
+        remainder, max_size = output.remainder, self.context.rules.max_total_remainder_size
+        return remainder is not None and not self.record.remainders.can_add(remainder, max_size)
 
     def add_remainder(self, reference: OutputReference, remainder: Remainder) -> None:
         index = self.get_template_index(reference.task_index)

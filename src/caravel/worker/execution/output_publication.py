@@ -88,6 +88,15 @@ class OutputPublisher:
         self._upload_or_report(spec, output)
 
     def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
+        """The shard has refused the commit of `output`, for its receipts or its remainder."""
+        if output.remainder is None:
+            self._start_upload(spec, output)
+            return
+        output.remainder, output.value_digest = None, b""
+        if not (self._upload_primary(spec, output) or self._request_upload(spec, output)):
+            self.events.handle_task_success(spec, output)
+
+    def _start_upload(self, spec: TaskSpec, output: TaskOutput) -> None:
         sizes = {get_shard_index(spec.run_id): output.size}
         self._upload_sizes.update(sizes)
         upload = self._coroutines.start_coroutine(spec.run_id, self._upload_output(spec, output))
@@ -123,7 +132,7 @@ class OutputPublisher:
 
     def _upload_or_report(self, spec: TaskSpec, output: TaskOutput) -> None:
         if _needs_upload(spec, output):
-            self.upload_output(spec, output)
+            self._start_upload(spec, output)
             self.events.handle_slot_released(spec)
         elif _needs_storage(output) and self._request_upload(spec, output):
             self.events.handle_slot_released(spec)
@@ -134,16 +143,20 @@ class OutputPublisher:
         queued_size = self._upload_sizes[get_shard_index(spec.run_id)]
         return self.events.reserve_upload(spec.run_id, output.size, queued_size)
 
+    def _upload_primary(self, spec: TaskSpec, output: TaskOutput) -> bool:
+        """Upload a primary object, or return False if it exceeds this worker's share."""
+        if has_room := self._reserve_upload(spec, output):
+            spec.is_durable = True
+            self._store.mark_consumed(spec.run_id, [spec.task_index])
+            self._store.mark_awaited((spec.run_id, spec.task_index, output.digest))
+            self._start_upload(spec, output)
+        return has_room
+
     def _request_upload(self, spec: TaskSpec, output: TaskOutput) -> bool:
         """The output exceeds this worker's share. It is a primary object until the answer."""
 
         def handle_answer() -> None:
-            if self._reserve_upload(spec, output):
-                spec.is_durable = True
-                self._store.mark_consumed(spec.run_id, [spec.task_index])
-                self._store.mark_awaited((spec.run_id, spec.task_index, output.digest))
-                self.upload_output(spec, output)
-            else:
+            if not self._upload_primary(spec, output):
                 self.events.handle_task_success(spec, output)
 
         size = output.size + self._upload_sizes[get_shard_index(spec.run_id)]
