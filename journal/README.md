@@ -14,6 +14,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 
 ## Scheduling
 
+- [planned-placement](planned-placement.md): Homes, costly moves and collectors, and each one's gain.
 - [placement-under-overload](placement-under-overload.md): Moves, reservations and fairness on a busy cluster.
 - [claims-inside-commits](claims-inside-commits.md): Workers that claim tasks, against owners that push them.
 - [critical-path-waits](critical-path-waits.md): Why critical tasks wait at the peak, and 30 rules that did not help.
