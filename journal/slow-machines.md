@@ -1,5 +1,7 @@
 # Workers with slow links
 
+[Measured speeds](worker-speeds.md) have replaced this rule.
+
 ## Problem
 
 The whole peak on 1,000 workers (250 machines) had a slowdown of 1.56 / 4.03 (p50 / p99), against the ideal's 1.00 / 1.83. Machines without an outlier
