@@ -19,6 +19,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [claims-inside-commits](claims-inside-commits.md): Workers that claim tasks, against owners that push them.
 - [critical-path-waits](critical-path-waits.md): Why critical tasks wait at the peak, and 30 rules that did not help.
 - [slow-machines](slow-machines.md): Leaving workers with slow links out of placement.
+- [worker-speeds](worker-speeds.md): Measuring CPUs and links independently of tasks, and how much steal time is slow.
 - [wide-fan-outs](wide-fan-outs.md): A fan-out of 5,000 and a join of 2,000 on an idle cluster.
 - [fairness-and-rules](fairness-and-rules.md): One user's backlog, recent usage, and what each scheduling rule gains.
 - [wide-joins](wide-joins.md): A join of 2,000 arrays.
