@@ -10,3 +10,8 @@ A third of the main job's size answers that: 80 worker machines, 9 store machine
 
 In that measurement the groups fell apart, and results were not spread yet. Do groups hold with a higher price for leaving them, is an even stricter one better,
 does the exclusion of slow workers pay at this load, and what is left of the saving? The simulator has no steal time and no store links, so it needs the same 91 machines.
+
+## The third question
+
+The slowest runs of that measurement joined 1 GB at 200 to 235 MB/s, on machines whose links carry 400. Is that the reader's windows, its CPU or fresh pages?
+One connection fills a link on one machine, so this needs separate ones, but only 10 with data planes alone.

@@ -53,6 +53,10 @@ VARIANTS = {
 def generate_events(options, seed):
     """Yield (time, kind, urgency key, readers, [(holder, size index)])."""
     generator, hosts, now = random.Random(seed), range(len(options.hosts)), 0.5
+    if options.wide_joins:  # Two hosts in turn receive 1 GB each, from seven holders.
+        for reader in (2 * seed % len(hosts), (2 * seed + 1) % len(hosts)):
+            holders = generator.sample([host for host in hosts if host != reader], 7) * 8
+            yield now, "wide join", 2, [reader], [(holder, 11) for holder in holders]
     while (now := now + generator.expovariate(options.rate * len(hosts))) < options.duration:
         kind = generator.choices(["single", "join", "broadcast"], options.weights)[0]
         first, *others = generator.sample(hosts, len(hosts))
@@ -63,6 +67,25 @@ def generate_events(options, seed):
         }[kind]
         inputs = [(holder, generator.randrange(SIZE_COUNT)) for holder in holders]
         yield now, kind, generator.uniform(0, 4), readers, inputs
+
+
+async def report_states(plane, result, run_id):
+    """Print the means of what may limit a join, sampled every 20 ms."""
+    transfers, rows = plane.fetcher.transfers, []
+    budget, start, start_cpu_s = transfers.window.budget, time.perf_counter(), time.thread_time()
+    while not (await asyncio.wait([result], timeout=0.02))[0]:
+        items = transfers.open_transfers.values()
+        in_flight_size = sum(item.granted_size - item.get_offset() for item in items)
+        rows.append(
+            [len(items), budget._window_count, budget.window_size / 1e6, in_flight_size / 1e6]
+        )
+    duration_s = time.perf_counter() - start
+    means = [round(sum(column) / len(rows), 1) for column in zip(*rows, strict=True)]
+    cpu_share = (time.thread_time() - start_cpu_s) / duration_s
+    print(
+        f"{run_id} {duration_s=:.2f} {cpu_share=:.2f} transfers, windows, MB, in flight: {means}",
+        file=sys.stderr,
+    )
 
 
 async def run_event(options, plane, objects, run_id, start_time, event, durations):
@@ -83,6 +106,8 @@ async def run_event(options, plane, objects, run_id, start_time, event, duration
         plane.fetcher.fetch_inputs(
             run_id, references, urgency_key, lambda *outcome: result.set_result(outcome)
         )
+        if kind == "wide join":
+            await report_states(plane, result, run_id)
         is_complete = await result == ([], None)
         duration_s = time.perf_counter() - start if is_complete else 99
         if kind == "single" and urgency_key < 1.5:
@@ -145,7 +170,8 @@ def print_summary(lines):
             samples[kind].append(duration_s)
             if kind == "broadcast":
                 ends[run_id] = max(ends[run_id], duration_s)
-        samples["last reader"] = list(ends.values())
+        if ends:
+            samples["last reader"] = list(ends.values())
         cells = []
         for kind, values in sorted(samples.items()):
             mean_s, p90_s = sum(values) / len(values), sorted(values)[int(0.9 * len(values))]
@@ -193,6 +219,7 @@ parser.add_argument(
 parser.add_argument("--rate", type=float, default=0.6, help="events per second and host")
 parser.add_argument("--weights", type=float, nargs=3, default=[4, 3, 1], help="of the three kinds")
 parser.add_argument("--scale", type=float, default=1)
+parser.add_argument("--wide-joins", action="store_true")
 parser.add_argument("--encrypt", action="store_true")
 parser.add_argument("--local", type=int, default=0)
 parser.add_argument("--link-mbit", type=int, default=400)
