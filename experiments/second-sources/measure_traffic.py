@@ -57,6 +57,8 @@ def generate_events(options, seed):
         for reader in (2 * seed % len(hosts), (2 * seed + 1) % len(hosts)):
             holders = generator.sample([host for host in hosts if host != reader], 7) * 8
             yield now, "wide join", 2, [reader], [(holder, 11) for holder in holders]
+            for index, holder in enumerate(holders[:5]):
+                yield now + 0.4 * (index + 1), "urgent at a join", 0, [reader], [(holder, 6)]
     while (now := now + generator.expovariate(options.rate * len(hosts))) < options.duration:
         kind = generator.choices(["single", "join", "broadcast"], options.weights)[0]
         first, *others = generator.sample(hosts, len(hosts))
