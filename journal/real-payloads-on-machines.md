@@ -15,3 +15,8 @@ does the exclusion of slow workers pay at this load, and what is left of the sav
 
 The slowest runs of that measurement joined 1 GB at 200 to 235 MB/s, on machines whose links carry 400. Is that the reader's windows, its CPU or fresh pages?
 One connection fills a link on one machine, so this needs separate ones, but only 10 with data planes alone.
+
+## The question at full size
+
+What is the main job's slowdown now, beside 0.5.0 on the same machines, and where does its time go? Runs of 1,500 tasks, 24 shards with stale loads and
+the share of slow machines exist only at full size: 250 worker machines, 24 store machines and 6 client machines.
