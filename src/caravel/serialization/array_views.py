@@ -24,7 +24,9 @@ def reduce_overlapping_view(view: Array, wrap_buffer: Callable[[memoryview], obj
     if (view.size - math.prod(lengths)) * view.itemsize < MIN_SAVED_SIZE:
         return NotImplemented
     ascending_view = view[tuple(slice(None, None, -1 if x < 0 else 1) for x in view.strides)]
-    base = np.ascontiguousarray(as_strided(ascending_view, lengths[::-1], strides[::-1]))
+    # `as_strided` fails for a dtype that the array interface cannot describe.
+    items = as_strided(ascending_view.view(f"V{view.itemsize}"), lengths[::-1], strides[::-1])
+    base = np.ascontiguousarray(items.view(view.dtype))
     offset, view_strides = 0, [0] * view.ndim
     for axis, (base_axis, step) in placements.items():
         view_strides[axis] = step * math.prod(lengths[:base_axis]) * view.itemsize
