@@ -101,6 +101,8 @@ An independent check ran 102 chains of rasterio, rioxarray, masked, pandas, GeoP
   slices inherit, `.rio.bounds()` fills the accessor, and `get_lonlats(cache=True)` adds two large arrays to an area of pyresample. All three failed after a crash, and survived it in 0.5.0.
   So a task that can reach such values has no verified masked or geospatial output, and no recomputed array inside a library's unverified object. Its rasters get a remainder, and its
   GeoDataFrames are stored. A search for the shared objects would be exact, but it misses slices, and takes time in proportion to the cache for each task.
+- A read-only view seemed safe from writes. But `numpy.add.at` ignores that flag in NumPy 2.4, and changed every row of a broadcast, where 0.5.0 had changed one element.
+  So a task fails if the digest of a view's base has changed, which costs two passes of the hash over the base.
 - Eleven regression scripts used a masked array or an `Affine` to get a stored intermediate. They now wrap it in `StoredValue`.
 
 ## Open

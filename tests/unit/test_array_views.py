@@ -1,7 +1,5 @@
 """A view whose elements overlap stays a view in an output."""
 
-import contextlib
-
 import numpy as np
 import pytest
 from hypothesis import given
@@ -41,14 +39,6 @@ def test_view_of_a_padded_dtype_with_default_names_keeps_its_elements():
     copy = deserialize_value(b"".join(serialize_output(view).segments))
     np.testing.assert_array_equal(copy, view, strict=True)
     assert copy.strides == view.strides
-
-
-@pytest.mark.xfail(reason="N742: NumPy's `ufunc.at` ignores that an array is read-only")
-def test_scatter_into_a_view_fails_or_changes_one_element():
-    copy = deserialize_value(b"".join(serialize_output(np.broadcast_to(0, (300, 300))).segments))
-    with contextlib.suppress(ValueError):
-        np.add.at(copy, (0, 0), 1)
-    assert copy.sum() <= 1
 
 
 def test_small_view_arrives_as_a_writable_copy():

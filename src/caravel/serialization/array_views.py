@@ -11,6 +11,8 @@ from caravel.protocol.limits import KIB
 from caravel.serialization.array_memory import Array, build_view, is_writable_map
 from caravel.serialization.arrays import get_dtype_code, reduce_array
 from caravel.serialization.columns import Reduction
+from caravel.serialization.shared_state import shared_state
+from caravel.serialization.task_state.live_state import active
 
 # A smaller saving is not worth the loss of writability.
 MIN_SAVED_SIZE = 64 * KIB
@@ -34,9 +36,16 @@ def reduce_overlapping_view(view: Array, wrap_buffer: Callable[[memoryview], obj
             offset += view_strides[axis] * (view.shape[axis] - 1)
             view_strides[axis] *= -1
     dtype = get_dtype_code(view.dtype) or view.dtype
-    layout = offset, dtype, view.shape, tuple(view_strides), False
+    layout = offset, dtype, view.shape, tuple(view_strides)
     base_reduction = Reduction(*reduce_array(base, wrap_buffer))
-    return build_view, (base_reduction, *layout)
+    return build_overlapping_view, (base_reduction, *layout)
+
+
+def build_overlapping_view(base: Array, offset: int, dtype: Any, shape: Any, strides: Any) -> Array:
+    """Stored pickles call this by name."""
+    if active.state:  # `ufunc.at` writes even to a read-only array.
+        shared_state.guarded_views.append(base)
+    return build_view(base, offset, dtype, shape, strides, False)
 
 
 def _merge_axes(view: Array) -> tuple[list[int], list[int], dict[int, tuple[int, int]]]:

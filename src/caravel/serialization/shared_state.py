@@ -20,7 +20,7 @@ class _SharedState(threading.local):
     def __init__(self) -> None:
         self.generators: dict[int, object] = {}  # By `id`, those of which other tasks have a copy.
         self.has_read_only_arrays = False  # It stays set, since a function's state is cached.
-        self.guarded_views: list[Any] = []  # Arrays whose memory the client shared with a copy.
+        self.guarded_views: list[Any] = []  # Arrays with shared memory, which must not change.
 
 
 shared_state = _SharedState()
@@ -59,8 +59,8 @@ def call_with_checks(
         if ArrayMonitor(view).compute_digest() != digest:
             raise SerializationError(
                 f"the task changed a value (dtype={view.dtype}, shape={view.shape}) that shares "
-                "its memory with another argument or global, which the write did not reach; "
-                "write to a copy of it"
+                "its memory with another argument or global, which the write did not reach, or "
+                "among its own elements, as a broadcast does; write to a copy of it"
             )
     for generator, (state, seed) in zip(generators, initial_states, strict=True):
         if serialize_generator_state(generator) != state and _get_seed(generator) == seed:
