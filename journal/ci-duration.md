@@ -74,7 +74,7 @@ Each changed script of a fixed bug was run on a source from before its fix, and 
 | Tests | Before | Now |
 |---|---|---|
 | `open_gzip_file_loses_writes`, `reopened_file_loses_writes` | Read 5 s after the run | Read at once |
-| `truncated_blob_table_stays_healthy`, `overwritten_log_stays_healthy`, `retry_keeps_temporary_outputs`, `killed_partial_zarr_write_leaves_directory`, `restore_without_fitting_worker_has_wrong_reason` | One look after 5 to 15 s | Poll for 30 to 45 s. They bound the delay less tightly. |
+| `truncated_blob_table_stays_healthy`, `overwritten_log_stays_healthy`, `retry_keeps_temporary_outputs`, `killed_partial_zarr_write_leaves_directory`, `restore_without_fitting_worker_has_wrong_reason` | One look after 5 to 15 s | Poll for as long. A version with 30 to 45 s was [reverted](sharing-check.md#review-of-changed-tests). |
 | `counter_subclass_with_attribute_is_quadratic`, `cache_miss_copies_all_globals` | CPU time | Count pickles: 2,001 and 240 with the bugs |
 | `repeated_record_is_quadratic` | 8 s on the clock | 8 s of the cluster's CPU time |
 | `update_of_many_files_stores_quadratic_data` | File sizes with SQLite's log, within 7% of the limit | The blobs' sizes: 37 kB, a limit of 49, and 206 with the bug |

@@ -54,7 +54,7 @@ with (
         kill_process_tree(worker)
         cluster.add_worker()
     run.result(timeout=120)
-    poll_until(lambda: not list_staged_paths(path), 30)
+    poll_until(lambda: not list_staged_paths(path), 5)
     got = len(list_staged_paths(path))
     if worker.poll() is None:
         worker.terminate()

@@ -53,7 +53,6 @@ with start_cluster_with_directory() as (cluster, _), cluster.connect() as client
         for path in paths:
             damage_file(path)
         time.sleep(10)  # The state must last.
-        poll_until(lambda: get_state(cluster, node) == "unverified", 20)
         states[kind] = get_state(cluster, node)
         if states[kind] != "down":
             kill_node(cluster, node, signal.SIGTERM)

@@ -39,7 +39,7 @@ def main():
             failed_run, run = run, run.retry()
             failed_run.delete()
         assert run.result(60) == 45
-        poll_until(lambda: not measure_stored_mib(directory), 30)
+        poll_until(lambda: not measure_stored_mib(directory), 8)
         stored_mib = measure_stored_mib(directory)
     return report_outcome("stored_mib=0", f"{stored_mib=}")
 

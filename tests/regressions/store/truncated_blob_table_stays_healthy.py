@@ -38,7 +38,7 @@ def main():
             else:
                 os.truncate(path, 0)
         is_noticed = poll_until(
-            lambda: "unverified" in describe_shards(cluster) or has_all_blobs(blob_directory), 30
+            lambda: "unverified" in describe_shards(cluster) or has_all_blobs(blob_directory), 10
         )
         print(describe_shards(cluster))
     outcome = "unverified or repaired"
