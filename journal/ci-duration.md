@@ -35,6 +35,8 @@ The first whole run took **899 s**, with 5,621 tests, beside other test runs tha
 
 In samples from its second half, no core was idle until the last 100 s. The machine's memory use reached 124 of 129 GB.
 
+The second run, with all changes and 5,727 tests, took **751 s** on the same shared cores. Its main pass began at 262 s.
+
 ## Two slow tests had one cause
 
 Caravel takes all imported local modules for one program, and sends each attribute of an installed package that any of them may assign.
