@@ -44,6 +44,10 @@ def list_history_sizes(paths):
     return [(path / "history.sqlite").stat().st_size // MIB for path in paths]
 
 
+def has_shrunk(sizes_before, sizes_after):
+    return max(sizes_after) < min(sizes_before) - 30
+
+
 def check_deletion(directory, paths):
     with (
         caravel.LocalCluster(2, 2, directory=directory, memory_limit=2**29) as cluster,
@@ -55,7 +59,12 @@ def check_deletion(directory, paths):
         for arguments in [[x.id] for x in runs[:5]] if IS_CONTROL else [["--older-than", "1s"]]:
             time.sleep(1)
             log_message(run_command(cluster, "delete", *arguments).stdout.strip())
+        deadline = time.monotonic() + TIMEOUT_S
         accepts_runs = bool(poll_until(lambda: submit_run(client, 1), TIMEOUT_S))
+        # A follower can still be shrinking its file when the leader accepts runs again.
+        poll_until(
+            lambda: has_shrunk(sizes_before, list_history_sizes(paths)), deadline - time.monotonic()
+        )
         log_message(f"after the deletion, free MiB: {list_free_mib(paths)}")
         return accepts_runs, sizes_before, list_history_sizes(paths)
 
@@ -69,7 +78,7 @@ def main():
     exit_with_verdict(
         f"the history shrinks, and `submit` succeeds within {TIMEOUT_S} s",
         f"history_mib={sizes_before} before and {sizes_after} after, {accepts_runs=}",
-        accepts_runs and max(sizes_after) < min(sizes_before) - 30,
+        accepts_runs and has_shrunk(sizes_before, sizes_after),
     )
 
 
