@@ -37,14 +37,16 @@ All ran on three to six cores of a shared machine. **None had a violation.** Pla
 | cf83b9b4 | 3 shards, 1,500 bytes of remainders per run | 110 | 250 | 546 | 454 | 679 | 40 | 374 | 23 | 48 | 1,074 |
 | cf83b9b4 | 2 shards of 5, results of 32 MB | 90 | 274 | 598 | 680 | 585 | 23 | 433 | 58 | 15 | 722 |
 | b7c8e420 | 4 shards, 10 workers of 32 MB | 130 | 461 | 1,191 | 1,076 | 1,635 | 80 | 523 | 58 | 99 | 2,034 |
+| 62ab0987 | 3 shards, results of 32 MB | 80 | 162 | 551 | 592 | 467 | 21 | 303 | 68 | 65 | 747 |
 
 - The first two did not yet erase each replica at their end. Rows without "32 MB" lower the threshold for spreading to one byte.
 - Unused uploads were collected after 1 or 15 s instead of ten minutes.
 - From the third row on, apart from the fourth, two further faults stopped a worker for 80% of the time, or paused its executors.
-  They are not in the harness. A campaign had 1 to 7 attempts to move late starts, and 4 to 11 logged verdicts of a slow worker, so **those two paths are checked only lightly**.
-- The earlier load, with partitions: 646 runs and 80 faults at aa0926a3.
-- Two clusters of 0.5.0 with three shards were killed under load, with 3 and 14 unfinished runs. The new release finished, retried, reused and imported their runs
-  while workers and leaders were killed: 146 runs in all, with no violation and no remaining output file.
+  They are not in the harness. A campaign had up to 7 attempts to move late starts, and 4 to 11 logged verdicts of a slow worker, so **those two paths are checked only lightly**.
+- The earlier load, with partitions: 2,423 runs and 260 faults, at aa0926a3, 70b3894f and 62ab0987.
+- Five clusters of 0.5.0 with three shards were killed under load, with 56 unfinished runs. The new release finished, retried, reused and imported their runs
+  while workers and leaders were killed: 482 runs in all, with no violation. Three had up to three output files per replica 20 s after all runs were deleted.
+  Two of those were restarted with a delay of 15 s for unused uploads, and then had none. The third was not examined.
 - A script read 50 MB on three shards as its owner and as another user: by `iter_completed`, `get_partial_result`, `replay_task` and `persist`, after deletions and elections.
 - Not checked: a bucket, full disks, and separate machines.
 
@@ -82,3 +84,5 @@ The load missed them because each of its values has one array and a small remain
 | The drain of an output that was redirected to a reader is no longer tested | Surveys replaced that redirection, and no holder returns after an upgrade. Replay is still tested with version 4. |
 | Thresholds in `test_placement_policy.py`, the test of interleaved handles, and `must_claim_start` in `test_lineage.py` | They follow the new placement and recovery |
 | The phase `load` in usage and time reports | Documented |
+| `deleted_history_space_stays_allocated` waits for the followers within its existing 30 s | As strict |
+| **cecf9edb overwrote `test_overlapping_views.py`,** which removed two tests of views | **Restored** |
