@@ -103,6 +103,10 @@ A client behind a link of 180 or 368 MB/s read 250 MB of arrays at 94 to 99% of 
 On 80 worker and nine store machines, with a third of the real-payload load, saving took 0.32 to 0.35 s of the mean critical path and 0.29 to 0.52 s in the slowest 2%, in three runs.
 One run of 0.5.0 had 0.69 and 0.51 s, and another, on slower links, 1.4 and 11.3 s. The slowest map took 1.8 to 2.3 s from its last function to its last commit, against 6.0 s in the first of those.
 
+**The later last copy was taken back.** With 3 s, a shard whose disks filled lacked 29 to 52 blobs on each replica, against 10 to 13 with 0.5 s. After a reboot of all its machines,
+no replica had space for them, and all stayed unverified after three deletions (`full_disks_leave_no_leader.py --machines`, three of three trials). Admission does not reserve space for
+pending copies, so the delay is part of the disk's margin. The measurements on separate machines had 3 s.
+
 What is left:
 
 - One worker can hold 300 MB of a map, which is a second of its link.

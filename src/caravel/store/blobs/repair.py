@@ -22,8 +22,8 @@ from caravel.store_client.blobs.link import BlobLink
 
 logger = logging.getLogger(__name__)
 
-REPAIR_DELAY_S = 3.0
-"""The last copies of a map's first tiles would compete with its other tiles on shared machines."""
+REPAIR_DELAY_S = 0.5
+"""The slowest replica's copy is usually still being written when the reference is applied."""
 
 LOSS_REPORT_DELAY_S = 60.0
 """A replica that replays the log references blobs that its peers deleted at a later entry."""
