@@ -18,8 +18,9 @@ from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.limits import MIB
 from caravel.store.blobs import object_storage
 from caravel.store.blobs.object_storage import ObjectWriter, open_bucket
+from caravel.store_client.blobs import client as blob_client
 from caravel.store_client.blobs.client import BlobClient
-from caravel.store_client.blobs.link import BlobLink
+from caravel.store_client.blobs.link import MAX_SILENCE_S, BlobLink
 from caravel.transport.credentials import issue_credentials
 from tests.blob_shard import RUN_ID, generate_blob, open_blob_shard, run_in_event_loop
 from tests.live_files import read_files
@@ -53,7 +54,9 @@ def wait_for_file(path):
 
 
 @run_in_event_loop
-async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server):
+async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server, monkeypatch):
+    # A replica that is silent for longer counts as paused, and another one stores its part again.
+    monkeypatch.setattr(blob_client, "_INITIAL_SILENCE_TIMEOUT_S", MAX_SILENCE_S)
     blobs = dict(map(generate_blob, [0, 1, MIB, MIB + 1, 23 * MIB, *[100] * 40]))
     async with open_blob_shard(tmp_path, s3_server.config) as shard:
         await shard.save_blobs(blobs)
