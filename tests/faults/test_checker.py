@@ -112,6 +112,14 @@ def test_traceback_in_a_node_log(correct_records, tmp_path):
     assert find_violations(tmp_path, correct_records) == {"traceback"}
 
 
+@pytest.mark.parametrize("outcome", [{}, {"error": "RunNotFoundError"}])
+def test_only_a_deletion_that_finds_its_run_excuses_a_missing_run(outcome):
+    submit = {"type": "submit", "graph": None, "run_id": "run", "unix_time": 0}
+    deletion = {"type": "delete", "clock": "client", "start": 1, "end": 2, **outcome}
+    run = RunHistory([submit, deletion], [], set())
+    assert run.may_be_deleted({"clock": "client", "start": 3, "end": 4}) == (not outcome)
+
+
 def test_empty_history_is_not_a_success(tmp_path):
     assert find_violations(tmp_path, []) == {"harness"}
 

@@ -39,7 +39,12 @@ class RunHistory:
         """Return whether a deletion that covers this run had started when `request` ended."""
         times = [record.get("finished_at") or 0 for record in self.observations]
         finished_at = max([self.submits[0]["unix_time"], *times])
-        own_deletions = [record for record in self.records if record["type"] == "delete"]
+        # A repeated deletion succeeds, so one that finds no run shows a loss and excuses nothing.
+        own_deletions = [
+            record
+            for record in self.records
+            if record["type"] == "delete" and record.get("error") != "RunNotFoundError"
+        ]
         return any(not is_before(request, deletion) for deletion in own_deletions) or any(
             finished_at < deletion["finished_before"] and not is_before(request, deletion)
             for deletion in self.deletions
