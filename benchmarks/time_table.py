@@ -19,7 +19,8 @@ STAGE_TIMES = "{0:.1f} / {1:.1f} / {2:.1f}"
 UTILIZATIONS = "{cpu:.0%}, {sending:.0%} / {receiving:.0%}, {disk:.0%}, {steal:.0%}"
 PATH_ROWS = [
     ("functions; beyond their durations", "{execute:.2f}; {slow_function:.2f}"),
-    ("Waiting for a slot or an executor; at fan-outs", "{queue:.2f}; {queue_at_fan_outs:.2f}"),
+    ("Waiting for a slot; at fan-outs", "{queue:.2f}; {queue_at_fan_outs:.2f}"),
+    ("Waiting for an executor (0.5.0 counts it in the row above)", "{executor:.2f}"),
     (
         "Fetching; at reductions; at fan-outs",
         "{fetch:.2f}; {fetch_at_reductions:.2f}; {fetch_at_fan_outs:.2f}",

@@ -16,7 +16,7 @@ STAGE_QUANTILES = 0.5, 0.9, 1.0
 PATH_PART_NAMES = [
     *("execute", "slow_function", "queue", "queue_at_fan_outs", "queue_at_reductions"),
     *("fetch", "fetch_at_fan_outs", "fetch_at_reductions", "load", "save", "commit", "recovery"),
-    "client",
+    *("executor", "client"),
 ]
 CAUSE_NAMES = "slot or executor", "fetch", "more work", "slow function", "commit or save", "fault"
 
@@ -75,11 +75,17 @@ def find_cause_of_last_chain(tasks: TaskTable) -> str:
 
 
 def list_path_parts(tasks: TaskTable) -> list[tuple[int | None, str, float]]:
-    """Return the critical path, with a function's time beyond its duration as `slow_function`."""
+    """Return the critical path, with a function's time beyond its duration as `slow_function`.
+
+    `executor` is the part of a wait in which the task had its slot.
+    """
     parts = []
     for index, phase, duration_s in tasks.path:
         if phase == "execute" and (excess_s := duration_s - tasks.nominal_ms[index] / 1e3) > 0:
             parts += [(index, phase, duration_s - excess_s), (index, "slow_function", excess_s)]
+        elif phase == "queue" and tasks.executor_wait_ms:
+            executor_s = min(tasks.executor_wait_ms[index] / 1e3, duration_s)
+            parts += [(index, phase, duration_s - executor_s), (index, "executor", executor_s)]
         elif phase in ("commit", "save") and index in tasks.restored_indices:
             parts.append((index, "recovery", duration_s))
         else:

@@ -28,6 +28,7 @@ class TaskTable(msgspec.Struct):
     repeated_indices: list[int]  # The task or one of its inputs was lost.
     restored_indices: list[int]  # Their commit time can be that of the restore.
     path: list[tuple[int | None, str, float]]  # Each segment's task index, phase and seconds.
+    executor_wait_ms: list[int] = []  # Empty for a release that does not record it.
 
     @classmethod
     def from_tasks(
@@ -61,6 +62,9 @@ class TaskTable(msgspec.Struct):
             ],
             restored_indices=[task.index for task in tasks if task.restore_count],
             path=[(item.task_index, item.phase, item.duration_s) for item in path.segments],
+            executor_wait_ms=[round(1e3 * task.executor_wait_s) for task in tasks]
+            if hasattr(tasks[0], "executor_wait_s")
+            else [],
         )
 
     def get_worker_address(self, task_index: int) -> str:

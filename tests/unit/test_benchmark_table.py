@@ -84,6 +84,12 @@ def test_path_parts_add_up_to_the_latency():
     }
 
 
+def test_wait_is_split_between_slot_and_executor():
+    path, waits_ms = [(2, "queue", 0.5)], [0, 0, 125, 0, 0]
+    tasks = msgspec.structs.replace(TASKS, path=path, executor_wait_ms=waits_ms)
+    assert delays.list_path_parts(tasks) == [(2, "queue", 0.375), (2, "executor", 0.125)]
+
+
 def test_tasks_are_matched_across_orders():
     assert match_tasks([[], [0], [], [1, 2]], [[], [], [1], [2, 0]]) == [1, 2, 0, 3]
 

@@ -196,6 +196,7 @@ class TaskInfo(Record):
     max_concurrency: int | None = None
     first_attempt_at: float | None = None  # Set if an attempt failed.
     load_s: float | None = None  # In its executor, before `started_at`.
+    executor_wait_s: float | None = None  # In its slot, before `load_s`.
 
 
 class TaskLog(Record):

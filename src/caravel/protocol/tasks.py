@@ -160,6 +160,7 @@ class TaskOutput(Record):
     value_digest: bytes = b""  # Set if it has masked elements. It covers all the other bytes.
     remainder: Remainder | None = None  # With it, an unverified output needs no upload.
     load_s: float = 0.0  # From the request to its executor until `started_at`, if that is notable.
+    executor_wait_s: float = 0.0  # From taking its slot until that request, likewise.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

@@ -64,6 +64,7 @@ class Commit(Record):
     fetch_s: float
     drawn_mask: int = 0  # See `TaskOutput`.
     load_s: float = 0.0  # Likewise.
+    executor_wait_s: float = 0.0  # Likewise.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

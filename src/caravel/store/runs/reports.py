@@ -153,6 +153,7 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
                 committed_at=commit.committed_at if commit else None,
                 fetch_s=commit.fetch_s if commit else None,
                 load_s=commit.load_s if commit else None,
+                executor_wait_s=commit.executor_wait_s if commit else None,
                 digest=output.digest.hex() if output else None,
                 size=output.size if output else None,
                 ready_index=record.ready_indices[index],

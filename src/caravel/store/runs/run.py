@@ -296,6 +296,7 @@ class ActiveRun:
             output.fetch_s,
             output.drawn_mask,
             output.load_s,
+            output.executor_wait_s,
         )
         record.template_commit_counts[self.get_template_index(task_index)] += 1
         self.remaining_task_count -= 1

@@ -53,7 +53,7 @@ from caravel.worker.scheduling.runner import RunnerListener
 # A longer task would hold a larger extent only to save a negligible `AllocateOutput` round trip.
 _MAX_LARGE_PREALLOCATION_DURATION_S = 0.02
 _MAX_SMALL_PREALLOCATION_SIZE = 4 * MIB
-_MIN_REPORTED_LOAD_S = 0.001  # A shorter time is mostly that of the executor's wakeup.
+_MIN_REPORTED_DELAY_S = 0.001  # A shorter time is mostly that of the executor's wakeup.
 
 
 class TaskRunner:
@@ -248,11 +248,14 @@ class TaskRunner:
             execution.disk_monitor.cancel()
         if execution.pinned_objects:
             self._store.unpin_objects(execution.pinned_objects)
-        if execution.submitted_at:
-            self._slot_held_s += time.monotonic() - execution.submitted_at
-            self._function_s += reply.duration_s
         output = self._build_output(execution.spec, reply, log_text)
-        if (load_s := reply.started_at - execution.sent_at) >= _MIN_REPORTED_LOAD_S:
+        if execution.submitted_at:
+            held_s = time.monotonic() - execution.submitted_at
+            self._slot_held_s += held_s
+            self._function_s += reply.duration_s
+            if (wait_s := held_s - (time.time() - execution.sent_at)) >= _MIN_REPORTED_DELAY_S:
+                output.executor_wait_s = wait_s
+        if (load_s := reply.started_at - execution.sent_at) >= _MIN_REPORTED_DELAY_S:
             output.load_s = load_s
         self._publisher.publish_output(execution, reply, output)
 
