@@ -16,7 +16,6 @@ from caravel.serialization.task_state import installed_changes
 from tests.port_locks import try_lock_port
 
 pytest_plugins = ["tests.scheduling"]
-COLLECTED_MODULE_NAMES = pytest.StashKey[set[str]]()
 
 # Neither chance nor the machine's load decides a test. `--hypothesis-profile random` explores.
 hypothesis.settings.register_profile(
@@ -78,7 +77,7 @@ def hide_modules_of_other_tests(request):
     conftest_names = [__name__, f"{request.module.__package__}.conftest"]
     own_names = collect_imported_names([request.module.__name__, *conftest_names])
     with pytest.MonkeyPatch.context() as patches:
-        for name in request.config.stash[COLLECTED_MODULE_NAMES] - own_names:
+        for name in set(list_local_modules()) - own_names:
             module = sys.modules.get(name)
             patches.delitem(sys.modules, name, raising=False)
             package_name, _, attribute_name = name.rpartition(".")
@@ -102,7 +101,3 @@ def pytest_make_collect_report():
         return (yield)
     finally:
         gc.set_threshold(*thresholds)
-
-
-def pytest_collection_finish(session):
-    session.config.stash[COLLECTED_MODULE_NAMES] = set(list_local_modules())
