@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 
 from caravel.protocol.lifetimes import NodeLifetime
-from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.resources import DEFAULT_POOL, Resources
 
 SPILL_DIRECTORY_NAME = "spill"  # In `WorkerSettings.directory`.
 
@@ -19,3 +19,5 @@ class WorkerSettings(msgspec.Struct, frozen=True):
     fork_server_path: str
     pool: str = DEFAULT_POOL
     lifetime: NodeLifetime = NodeLifetime()
+    resources: Resources = ()
+    gpu_devices: tuple[str, ...] = ()  # An item of `CUDA_VISIBLE_DEVICES` for each unit of `gpu`.

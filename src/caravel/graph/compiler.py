@@ -20,7 +20,7 @@ from caravel.graph.metadata import (
 )
 from caravel.graph.nodes import NODE_TEXT_SUFFIX, Binding, Node, task
 from caravel.graph.options import validate_environment_variables
-from caravel.graph.partition.merging import partition_graph
+from caravel.graph.partition.needs import partition_by_need
 from caravel.graph.run_outputs import find_output_sources
 from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import (
@@ -216,8 +216,9 @@ def build_plan(
     _add_function_literals(graph, functions, literal_blob_ids, blobs)
     successor_indices = _list_successors(graph.input_indices)
     task_template_indices = list(map(template_indices.__getitem__, functions.bindings))
-    slot_counts = [templates[index].cpu_count for index in task_template_indices]
-    group_indices = partition_graph(graph.input_indices, successor_indices, slot_counts)
+    group_indices = partition_by_need(
+        graph.input_indices, successor_indices, templates, task_template_indices
+    )
     plan = Plan(
         task_count=len(graph.nodes),
         templates=templates,
@@ -292,6 +293,8 @@ def _build_templates(
             memory_size=options.parse_memory_size(),
             retry_delay_s=None if options.retry_delay is None else float(options.retry_delay),
             concurrency_limit=item.build_concurrency_limit(),
+            pool=options.pool,
+            resources=options.resources,
         )
         template_indices[binding] = templates.setdefault(template, len(templates))
     return list(templates), template_indices

@@ -322,6 +322,8 @@ def task(function: Any = None, /, **options: Unpack[TaskOptionOverrides]) -> Any
     name: the name in status and errors (default: the function's).
     cpus: the slots that the task occupies, and its thread count (default 1).
     memory: bytes, or a size such as "8GiB", that the task reserves on its worker (default None).
+    pool: the pool whose workers run the task (default: its run's).
+    resources: the counted resources that the task holds while it runs, such as {"gpu": 1}.
     """
     task_options = DEFAULT_OPTIONS.apply_overrides(options)
     if function is None:

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Mapping
 from typing import Any, Self, TypedDict
 
-from caravel.protocol.errors import GraphError
+from caravel.protocol.errors import GraphError, InvalidArgumentError
 from caravel.protocol.limits import (
     MAX_NAME_LENGTH,
     MAX_RETRY_COUNT,
@@ -16,7 +16,7 @@ from caravel.protocol.limits import (
     MAX_TASK_MEMORY_SIZE,
     MAX_TASK_RETRY_DELAY_S,
 )
-from caravel.protocol.resources import parse_byte_size
+from caravel.protocol.resources import Resources, parse_byte_size, parse_pool_name, parse_resources
 from caravel.protocol.structs import convert_to_exact_str
 
 
@@ -29,6 +29,8 @@ class TaskOptionOverrides(TypedDict, total=False):
     memory: float | str | None
     retry_delay: float | None
     max_concurrency: int | None
+    pool: str | None
+    resources: Mapping[str, int] | None
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -41,6 +43,8 @@ class TaskOptions:
     memory: float | str | None = None  # Bytes, or a size such as "8GiB".
     retry_delay: float | None = None  # Seconds before the first retry.
     max_concurrency: int | None = None
+    pool: str | None = None  # None selects the run's.
+    resources: Resources = ()
 
     def __post_init__(self) -> None:
         retries, timeout, checkpoint, name = self.retries, self.timeout, self.checkpoint, self.name
@@ -95,7 +99,17 @@ class TaskOptions:
             raise GraphError(
                 f"unknown task options {sorted(unknown_names)}; the options are {OPTION_NAMES}"
             )
-        return dataclasses.replace(self, **overrides) if overrides else self
+        if not overrides:
+            return self
+        values = dict(overrides)
+        try:
+            if values.get("pool") is not None:
+                values["pool"] = parse_pool_name(values["pool"])
+            if "resources" in values:
+                values["resources"] = parse_resources(values["resources"])
+        except InvalidArgumentError as error:
+            raise GraphError(str(error)) from None
+        return dataclasses.replace(self, **values)
 
 
 OPTION_NAMES = [field.name for field in dataclasses.fields(TaskOptions)]

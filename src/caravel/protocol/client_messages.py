@@ -9,7 +9,7 @@ from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.membership import MemberChange, Membership
 from caravel.protocol.plan import Plan
-from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.resources import DEFAULT_POOL, Resources
 from caravel.protocol.run_data_messages import (
     FollowLogs,
     ListFailures,
@@ -240,6 +240,19 @@ class WorkerInfo(Record):
     local_failure_text: str | None = None
     lifetime: NodeLifetime = NodeLifetime()
     speed: WorkerSpeed | None = None  # Only the leader of `SPEED_SHARD_INDEX` knows it.
+    resources: Resources = ()
+    busy_resources: Resources = ()  # The units that running tasks hold.
+
+
+class PoolInfo(Record):
+    """See `Client.list_pools`."""
+
+    name: str
+    worker_count: int = 0  # Connected, and not draining.
+    slot_count: int = 0
+    running_count: int = 0
+    ready_count: int = 0  # Tasks whose inputs are committed, and that have not started.
+    resources: dict[str, int] = {}  # The sum over its workers.
 
 
 class WorkerDisconnect(Record):
@@ -407,6 +420,10 @@ class ListWorkers(Message):
     """Returns `list[WorkerInfo]`."""
 
 
+class ListPools(Message):
+    """Returns `list[PoolInfo]`, whose task counts are those of this shard."""
+
+
 class ListWorkerDisconnects(Message):
     """Returns `list[WorkerDisconnect]`: the latest of the current leader, oldest first."""
 
@@ -478,6 +495,7 @@ RequestBody = (
     | CancelRun
     | DeleteRun
     | ListWorkers
+    | ListPools
     | ListWorkerDisconnects
     | DrainWorker
     | GetReplicaStatus

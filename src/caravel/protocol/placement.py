@@ -127,6 +127,8 @@ class Load(Message):
     # For each of `slot_times_s`, or empty: its task's urgency key and `GroupHint.later_s`.
     lanes: list[tuple[float, float]] = []
     expected_size: int = 0  # Of the inputs that it will fetch, and that `transfer_s` omits.
+    # By resource: its running and queued tasks, with units in place of slots. See `project_load`.
+    resource_backlogs: dict[str, list[Backlog]] | None = None
 
     def estimate_slowness_cost_s(self, duration_s: float) -> float:
         """Return the extra cost of work that takes `duration_s` on the median worker."""

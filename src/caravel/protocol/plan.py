@@ -4,6 +4,7 @@ from array import array
 from collections.abc import Iterable, Sequence
 
 from caravel.protocol.identifiers import BlobId
+from caravel.protocol.resources import Need, Resources
 from caravel.protocol.structs import FrozenRecord, Record
 
 USER_KEY_SIZE = 8  # A prefix of `client_key` that depends only on the user.
@@ -33,6 +34,11 @@ class TaskTemplate(FrozenRecord, frozen=True):
     package_versions: str = ""  # Set by the leader. A worker with others declines the task.
     retry_delay_s: float | None = None  # Before the first retry. None selects the default.
     concurrency_limit: ConcurrencyLimit | None = None  # It requires `is_checkpoint`.
+    pool: str | None = None  # None selects the run's.
+    resources: Resources = ()
+
+    def build_need(self, run_pool: str) -> Need:
+        return Need(self.pool or run_pool, self.resources, self.cpu_count, self.memory_size)
 
 
 class Plan(Record):

@@ -6,9 +6,10 @@ import operator
 from array import array
 
 from caravel.protocol import limits
-from caravel.protocol.errors import GraphError, GraphTooLargeError
+from caravel.protocol.errors import GraphError, GraphTooLargeError, InvalidArgumentError
 from caravel.protocol.identifiers import compute_content_blob_id, is_content_blob
-from caravel.protocol.plan import RANDOM_SEEDS_SIZE, Plan
+from caravel.protocol.plan import RANDOM_SEEDS_SIZE, Plan, TaskTemplate
+from caravel.protocol.resources import parse_pool_name, parse_resources
 
 
 def validate_plan(plan: Plan) -> None:
@@ -39,9 +40,19 @@ def validate_plan(plan: Plan) -> None:
             and (template.timeout_s is None or 0 < template.timeout_s < math.inf),
             "templates",
         )
+        if template.pool is not None or template.resources:
+            _require(_has_valid_need(template), "templates")
         if item := template.concurrency_limit:
             is_valid = item.max_concurrency >= 1 and len(item.function) <= limits.MAX_NAME_LENGTH
             _require(is_valid and template.is_checkpoint, "templates")
+
+
+def _has_valid_need(template: TaskTemplate) -> bool:
+    try:
+        parse_pool_name(template.pool)
+        return parse_resources(dict(template.resources)) == template.resources
+    except InvalidArgumentError:
+        return False
 
 
 def _validate_edges(plan: Plan) -> None:

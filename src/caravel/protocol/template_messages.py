@@ -14,6 +14,8 @@ class ExecutorSettings(FrozenRecord, frozen=True):
     memory_share: int  # The worker's memory limit divided by its slots.
     cpu_count: int = 1
     installation_version: int = 0  # Changes when a package is installed or removed.
+    # Their `CUDA_VISIBLE_DEVICES`. None on a worker without the resource `gpu`.
+    gpu_devices: tuple[str, ...] | None = None
 
 
 class SpawnerRequest(FrozenRecord, frozen=True):

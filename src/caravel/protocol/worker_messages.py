@@ -7,7 +7,7 @@ from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
 from caravel.protocol.placement import Backlog, Load, RunSummary, TaskHandle, TaskProfile
 from caravel.protocol.recovery_messages import ListOutputs, StoredOutputs, UpdateLineageCopies
-from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.resources import DEFAULT_POOL, Need, Resources
 from caravel.protocol.shard_map import ShardMap
 from caravel.protocol.speeds import ProbeLink, SpeedReport, SpeedVerdict
 from caravel.protocol.structs import Message, Record
@@ -69,6 +69,7 @@ class Register(Message):
     pool: str = DEFAULT_POOL
     package_versions: str = ""  # Of all installed distributions.
     lifetime: NodeLifetime = NodeLifetime()
+    resources: Resources = ()
 
 
 class Heartbeat(Message):
@@ -90,6 +91,7 @@ class Heartbeat(Message):
     # The tasks that wait for `RunConfirmed`. See `RunOwnership`.
     checked_tasks: dict[RunId, list[int]] = {}
     requested_upload_size: int = 0  # The `upload_allowance` that waiting outputs need.
+    running_task_count: int = 0  # Of this shard's runs.
 
 
 class Delegation(Record):
@@ -116,6 +118,7 @@ class Delegate(Message):
     delegations: list[Delegation]
     is_pinned: bool = False  # See `Offer`.
     input_copies: list[InputCopy] = []  # Small outputs of the sender that every recipient reads.
+    need: Need | None = None  # See `Offer`.
 
 
 class RequestOffer(Message):
@@ -127,6 +130,13 @@ class RequestOffer(Message):
 
 class LateStart(Message):
     """Tasks of this template have waited long for an executor. `PreparedPeers` may follow."""
+
+    run_id: RunId
+    template_index: int
+
+
+class RequestResourcePeers(Message):
+    """Tasks of this template wait for the sender's resources. `ResourcePeers` may follow."""
 
     run_id: RunId
     template_index: int
@@ -182,6 +192,7 @@ UnloggedMessage = (
     | SpeedReport
     | RequestOffer
     | LateStart
+    | RequestResourcePeers
     | CollectInputs
     | HandOver
     | RequestPin
@@ -219,6 +230,14 @@ class PeerLoads(Message):
 
 class PreparedPeers(Message):
     """Workers that have had tasks with the function of a `LateStart`, and so can load it soon."""
+
+    run_id: RunId
+    template_index: int
+    loads: list[Load]
+
+
+class ResourcePeers(Message):
+    """The projected loads of workers that could start those tasks sooner."""
 
     run_id: RunId
     template_index: int
@@ -341,6 +360,8 @@ class Offer(Message):
     is_pinned: bool = (
         False  # Other workers may be unsuitable, so the tasks stay with the recipient.
     )
+    # Set in a run with `task(pool=)` or `resources`. All the tasks have it, and `loads` meet it.
+    need: Need | None = None
 
 
 StoreToWorker = (
@@ -350,6 +371,7 @@ StoreToWorker = (
     | PinResult
     | PeerLoads
     | PreparedPeers
+    | ResourcePeers
     | OutputsMoved
     | OutputsConsumed
     | JoinInputsCommitted

@@ -14,6 +14,7 @@ from caravel.protocol.client_messages import (
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.plan import Plan
+from caravel.protocol.resources import Resources
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt
@@ -118,6 +119,14 @@ class AddWorkerCapacity(Message):
     pool: str
     slot_count: int
     memory_limit: int
+    resources: Resources = ()
+
+
+class DisownTasks(Message):
+    """No connected worker meets the need of these tasks, so they wait without an owner."""
+
+    run_id: RunId
+    tasks: list[tuple[int, int]]  # (task_index, epoch)
 
 
 class ReleaseConsumedOutputs(Message):
@@ -142,6 +151,7 @@ ShardCommand = (
     | AddWorkerCapacity
     | ReleaseConsumedOutputs
     | RemovePins
+    | DisownTasks
 )
 Command = AnyTaskCommand | ShardCommand
 

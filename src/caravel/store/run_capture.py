@@ -10,6 +10,7 @@ from caravel.store.commands import (
     Batch,
     CancelActiveRun,
     ClientCommand,
+    DisownTasks,
     ReleaseConsumedOutputs,
     ReleaseWorker,
 )
@@ -33,6 +34,7 @@ class RunCapture:
                 case (
                     TaskCommand(run_id=run_id)
                     | AbandonDeclinedTask(run_id)
+                    | DisownTasks(run_id)
                     | PlanRestores(run_id)
                     | ReleaseConsumedOutputs(run_id)
                     | ClientCommand(operation=CancelActiveRun(run_id))

@@ -25,6 +25,7 @@ from caravel.protocol.errors import (
     build_key_error,
 )
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.resources import Resources, has_resources
 from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.shard_map import ShardVersion
 from caravel.protocol.structs import Record
@@ -40,6 +41,7 @@ from caravel.store.commands import (
     CancelActiveRun,
     ClientCommand,
     ClientOperation,
+    DisownTasks,
     JoinParts,
     OperationPart,
     Outcome,
@@ -52,6 +54,7 @@ from caravel.store.commands import (
 from caravel.store.history.run_history import HistoryState, RunHistory
 from caravel.store.run_capture import RunCapture
 from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.disowning import disown_tasks
 from caravel.store.runs.record import RunHeader, decode_record, encode_record
 from caravel.store.runs.reports import build_run_result, list_blob_ids
 from caravel.store.runs.restore_plans import PlanRestores
@@ -75,6 +78,7 @@ class ShardSnapshot(Record):
     shard_versions: dict[int, ShardVersion] = msgspec.field(default_factory=dict)
     operation_parts: list[bytes] = msgspec.field(default_factory=list)
     pool_capacities: dict[str, list[tuple[int, int]]] = msgspec.field(default_factory=dict)
+    pool_resources: dict[str, Resources] = msgspec.field(default_factory=dict)
 
 
 @dataclasses.dataclass(slots=True)
@@ -82,6 +86,7 @@ class BatchEffects:
     outbox: list[tuple[WorkerId, StoreToWorker]] = dataclasses.field(default_factory=list)
     outcomes: list[tuple[int, Outcome]] = dataclasses.field(default_factory=list)
     added_run_ids: list[RunId] = dataclasses.field(default_factory=list)
+    disowned_run_ids: list[RunId] = dataclasses.field(default_factory=list)
     released_worker_ids: list[WorkerId] = dataclasses.field(default_factory=list)
     run_growths: list[tuple[RunId, int, int]] = dataclasses.field(default_factory=list)
     directed_tasks: list[tuple[RunId, int]] = dataclasses.field(default_factory=list)
@@ -117,6 +122,8 @@ class ShardState:
         self._operation_parts = list(snapshot.operation_parts)
         # By pool, the (slot_count, memory_limit) of each worker that no earlier one had covered.
         self.pool_capacities = dict(snapshot.pool_capacities)
+        # By pool, the highest count of each resource that one of its workers has had.
+        self.pool_resources = dict(snapshot.pool_resources)
         self._active_blob_counts = Counter(
             blob_id for run in self.table.runs.values() for blob_id in list_blob_ids(run.record)
         )
@@ -131,6 +138,7 @@ class ShardState:
             {index: entry.version for index, entry in self.shard_entries.items()},
             list(self._operation_parts),
             dict(self.pool_capacities),
+            pool_resources=dict(self.pool_resources),
         )
 
     def capture_snapshot(self) -> Awaitable[ShardSnapshot]:
@@ -228,6 +236,13 @@ class ShardState:
                 capacities = self.pool_capacities.get(command.pool, [])
                 capacity = command.slot_count, command.memory_limit
                 self.pool_capacities[command.pool] = [*capacities, capacity]
+                if command.resources:
+                    items = sorted((*self.pool_resources.get(command.pool, ()), *command.resources))
+                    self.pool_resources[command.pool] = tuple(dict(items).items())
+        elif isinstance(command, DisownTasks):
+            if run := self.table.runs.get(command.run_id):
+                disown_tasks(run, command.tasks)
+                self._effects.disowned_run_ids.append(command.run_id)
         elif isinstance(command, ReleaseConsumedOutputs):
             if run := self.table.runs.get(command.run_id):
                 run.release_temporary_outputs(run.list_consumed_temporary_indices())
@@ -379,7 +394,8 @@ class ShardState:
         return build_key_error(run_id, key)
 
     def has_capacity(self, capacity: AddWorkerCapacity) -> bool:
-        return any(
+        resources = self.pool_resources.get(capacity.pool, ())
+        return has_resources(resources, capacity.resources) and any(
             capacity.slot_count <= slot_count and capacity.memory_limit <= memory_limit
             for slot_count, memory_limit in self.pool_capacities.get(capacity.pool, ())
         )
