@@ -14,6 +14,7 @@ from caravel.graph.run_outputs import get_output
 from caravel.graph.sequential import run_sequential
 from caravel.protocol.errors import GraphError, PermissionDeniedError, RunStateError
 from caravel.protocol.identifiers import is_content_blob
+from caravel.protocol.literal_lists import decode_literal_list
 from caravel.protocol.output_forms import CommittedForm
 from caravel.protocol.run_data_messages import TaskDefinition
 from caravel.protocol.tasks import OutputReference
@@ -79,6 +80,8 @@ class TaskReplay:
             template = stored.templates[task.template_index]
             needed_ids += [template.function_blob_id, *task.literal_blob_ids]
             needed_ids.append(template.environment_blob_id or b"")
+            if template.literal_list_id:
+                needed_ids += decode_literal_list(stored.blobs[template.literal_list_id])
         await stored.read_blobs(needed_ids)
         self._outputs |= {index: stored.blobs[blob_id] for index, blob_id in blob_ids.items()}
 

@@ -21,6 +21,7 @@ from caravel.graph.metadata import (
 from caravel.graph.nodes import NODE_TEXT_SUFFIX, Binding, Node, task
 from caravel.graph.options import validate_environment_variables
 from caravel.graph.partition.needs import partition_by_need
+from caravel.graph.plan_literals import build_literal_lists, select_relaying_tasks
 from caravel.graph.run_outputs import find_output_sources
 from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import (
@@ -44,6 +45,7 @@ from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import serialize_environment
 from caravel.serialization.pickler import is_class_pickled_by_value
 from caravel.serialization.result_classes import serialize_classes
+from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.constants import register_constants
 from caravel.serialization.task_state.references import ReferenceCollector
 
@@ -210,12 +212,17 @@ def build_plan(
 ) -> Plan:
     if Node.was_converted_to_str:
         _refuse_node_texts(graph, functions)
-    templates, template_indices = _build_templates(functions, add_environment, blobs)
+    list_ids = _add_literal_lists(functions, blobs)
+    templates, template_indices = _build_templates(functions, add_environment, blobs, list_ids)
     literals = list(map(bytes, graph.literal_blobs))
     literal_blob_ids = list(map(blobs.add_blob, literals, compute_literal_ids(literals)))
-    _add_function_literals(graph, functions, literal_blob_ids, blobs)
+    _add_function_literals(graph, functions, literal_blob_ids, blobs, list_ids)
     successor_indices = _list_successors(graph.input_indices)
     task_template_indices = list(map(template_indices.__getitem__, functions.bindings))
+    literal_sizes = [len(blobs.stored_blobs.get(item, b"")) for item in literal_blob_ids]
+    relaying_indices = select_relaying_tasks(literal_sizes, graph.literal_indices)
+    for index in set(map(task_template_indices.__getitem__, relaying_indices)):
+        templates[index] = msgspec.structs.replace(templates[index], relays_literals=True)
     group_indices = partition_by_need(
         graph.input_indices, successor_indices, templates, task_template_indices
     )
@@ -242,16 +249,32 @@ def build_plan(
     return plan
 
 
+def _add_literal_lists(functions: FunctionTable, blobs: BlobTable) -> dict[FunctionCapture, BlobId]:
+    """A list is always inline, since the leader must check that the plan has the listed blobs."""
+    list_ids = {}
+    for capture, data in build_literal_lists(functions).items():
+        for item in capture.literals:
+            blobs.add_blob(item.data, item.blob_id)
+        list_id = list_ids[capture] = compute_literal_id(data)
+        blobs.inline_blobs[list_id] = data
+    return list_ids
+
+
 def _add_function_literals(
-    graph: OrderedGraph, functions: FunctionTable, literal_blob_ids: list[BlobId], blobs: BlobTable
+    graph: OrderedGraph,
+    functions: FunctionTable,
+    literal_blob_ids: list[BlobId],
+    blobs: BlobTable,
+    list_ids: dict[FunctionCapture, BlobId],
 ) -> None:
-    """Append the large arrays of each function to the literals of its tasks."""
-    literals = {item: None for capture in functions.data for item in capture.literals}
+    """Append the large arrays of each function without a list to the literals of its tasks."""
+    captures = [capture for capture in functions.data if capture not in list_ids]
+    literals = {item: None for capture in captures for item in capture.literals}
     indices = {item: index for index, item in enumerate(literals, len(literal_blob_ids))}
     literal_blob_ids += [blobs.add_blob(item.data, item.blob_id) for item in literals]
-    rows = {item: tuple(map(indices.__getitem__, item.literals)) for item in functions.data}
+    rows = {item: tuple(map(indices.__getitem__, item.literals)) for item in captures}
     for task_index, binding in enumerate(functions.bindings) if literals else ():
-        graph.literal_indices[task_index] += rows[binding.capture]
+        graph.literal_indices[task_index] += rows.get(binding.capture, ())
 
 
 @functools.lru_cache(_CACHED_DEFINITIONS_COUNT)
@@ -271,6 +294,7 @@ def _build_templates(
     functions: FunctionTable,
     add_environment: Callable[[ClientContext], BlobId | None],
     blobs: BlobTable,
+    list_ids: dict[FunctionCapture, BlobId],
 ) -> tuple[list[TaskTemplate], dict[Binding, int]]:
     """Return the distinct templates, and the index of each binding's template."""
     templates: dict[TaskTemplate, int] = {}
@@ -293,6 +317,8 @@ def _build_templates(
             memory_size=options.parse_memory_size(),
             retry_delay_s=None if options.retry_delay is None else float(options.retry_delay),
             concurrency_limit=item.build_concurrency_limit(),
+            literal_list_id=list_ids.get(capture),
+            relays_literals=capture in list_ids,
             pool=options.pool,
             resources=options.resources,
         )

@@ -34,6 +34,9 @@ class TaskTemplate(FrozenRecord, frozen=True):
     package_versions: str = ""  # Set by the leader. A worker with others declines the task.
     retry_delay_s: float | None = None  # Before the first retry. None selects the default.
     concurrency_limit: ConcurrencyLimit | None = None  # It requires `is_checkpoint`.
+    # Of an inline blob: see `literal_lists`. Without it, each task lists its function's literals.
+    literal_list_id: BlobId | None = None
+    relays_literals: bool = False  # Workers look for a peer's copy before they read the store's.
     pool: str | None = None  # None selects the run's.
     resources: Resources = ()
 

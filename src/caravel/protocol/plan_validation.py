@@ -8,6 +8,7 @@ from array import array
 from caravel.protocol import limits
 from caravel.protocol.errors import GraphError, GraphTooLargeError, InvalidArgumentError
 from caravel.protocol.identifiers import compute_content_blob_id, is_content_blob
+from caravel.protocol.literal_lists import MAX_LISTED_LITERAL_COUNT, decode_literal_list
 from caravel.protocol.plan import RANDOM_SEEDS_SIZE, Plan, TaskTemplate
 from caravel.protocol.resources import parse_pool_name, parse_resources
 
@@ -89,6 +90,11 @@ def _validate_blobs(plan: Plan) -> None:
     _require(blob_ids.issuperset(plan.literal_blob_ids), "literal_blob_ids")
     for template in plan.templates:
         _require({template.function_blob_id, template.environment_blob_id} <= blob_ids, "templates")
+    for list_id in {template.literal_list_id for template in plan.templates}:
+        if list_id is not None:
+            listed_ids = decode_literal_list(plan.inline_blobs.get(list_id, b""))
+            is_valid = 0 < len(listed_ids) <= MAX_LISTED_LITERAL_COUNT
+            _require(is_valid and blob_ids.issuperset(listed_ids), "templates")
 
 
 def _unpack_field(plan: Plan, field_name: str, upper_bound: int) -> list[int]:

@@ -2,6 +2,7 @@
 
 from caravel.protocol.blob_pins import CheckedPinId
 from caravel.protocol.client_messages import MembershipVersion, Redirect
+from caravel.protocol.content_messages import ContentLocation, ContentRead, LocateContent
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
@@ -196,6 +197,8 @@ UnloggedMessage = (
     | CollectInputs
     | HandOver
     | RequestPin
+    | LocateContent
+    | ContentRead
 )
 WorkerToStore = AnyTaskCommand | UnloggedMessage
 
@@ -369,6 +372,7 @@ StoreToWorker = (
     | CodeBlobs
     | InputCopies
     | PinResult
+    | ContentLocation
     | PeerLoads
     | PreparedPeers
     | ResourcePeers

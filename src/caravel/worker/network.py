@@ -120,6 +120,10 @@ class WorkerNetwork:
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay_s, callback)
 
+    def send_if_connected(self, shard_index: int, message: WorkerToStore) -> bool:
+        self.send_to_store(shard_index, message)
+        return self._links[shard_index].is_connected
+
     def send_to_store(self, shard_index: int, message: WorkerToStore) -> None:
         if type(message) is CommitTask:
             self._commit_send_times.setdefault(message.request_id, time.monotonic())

@@ -14,6 +14,7 @@ import uvloop
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.heap_trimming import trim_heap_periodically
+from caravel.protocol.content_messages import ContentLocation
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
 from caravel.protocol.limits import MIB
@@ -84,6 +85,7 @@ class WorkerNode:
         self._runner.events = self._scheduler.dispatcher
         self._network.on_store_connect = self._handle_store_connect
         self._network.on_store_message = self._handle_store_message
+        self._runner.data_plane.relay.send_to_store = self._network.send_if_connected
         self._network.on_fatal_error = self._handle_fatal_error
         serve_metrics(listener, self._collect_metrics)
 
@@ -129,6 +131,9 @@ class WorkerNode:
         if type(message) is CodeBlobs:
             for blob_id, data in message.blobs.items():
                 self._runner.blobs.add_code(blob_id, data)
+            return
+        if type(message) is ContentLocation:
+            self._runner.data_plane.relay.handle_location(shard_index, message)
             return
         if type(message) is InputCopies:
             run = self._scheduler.state.track_run(message.run_id)

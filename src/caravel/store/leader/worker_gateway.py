@@ -6,6 +6,7 @@ import math
 import time
 from collections.abc import Callable
 
+from caravel.protocol.content_messages import ContentRead, LocateContent
 from caravel.protocol.errors import GraphTooLargeError
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
@@ -36,6 +37,7 @@ from caravel.protocol.worker_messages import (
 from caravel.store.commands import AddWorkerCapacity, ReleaseWorker
 from caravel.store.leader.batcher import PIPELINED_COMMAND_COUNT, CommandBatcher
 from caravel.store.leader.blob_pins import grant_pin
+from caravel.store.leader.content_directory import ContentDirectory
 from caravel.store.leader.deferred_writes import DeferredWrites, announce_lost_workers
 from caravel.store.leader.delegations import DelegationRelay
 from caravel.store.leader.directed_offers import DirectedOffers
@@ -103,6 +105,7 @@ class WorkerGateway:
         self._restore_planner = RestorePlanner(state.table, self.registry, batcher.add_command)
         self.lineage_copies = LineageCopies(self.registry)
         self._waiting_workers = WaitingWorkers()
+        self._contents = ContentDirectory()
         self._exited_ids: set[WorkerId] = set()  # Until their release is proposed.
         self.running_tasks = RunningTaskReader(self.registry)
         self.reports = WorkerReports(self.registry)
@@ -360,6 +363,8 @@ class WorkerGateway:
                 self.send_messages(self.hints.record_collector(message))
             case RequestPin():
                 grant_pin(self._batcher, session.connection, message)
+            case LocateContent() | ContentRead():
+                self._contents.handle_message(session, message)
             case StoredOutputs():
                 self._restore_planner.handle_answer(worker_id, message)
             case RunningTasks():

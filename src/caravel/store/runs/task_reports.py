@@ -8,6 +8,7 @@ from caravel.protocol import run_data_limits as limits
 from caravel.protocol.client_messages import CallPage, FailurePage
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id, redact_blob_id
+from caravel.protocol.literal_lists import decode_literal_list
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.run_data_messages import ImportedOutput, TaskDefinition, TaskDefinitions
 from caravel.protocol.task_graph import TaskGraph
@@ -52,7 +53,10 @@ def read_task_definitions(
             task.output.remainder, task.output.remainder_base = remainder, base
             page_size += len(remainder.data) + len(base) if remainder else 0
         page.tasks.append(task)
-        page.templates[task.template_index] = graph.get_template(task_index)
+        template = page.templates[task.template_index] = graph.get_template(task_index)
+        if (list_id := template.literal_list_id) and list_id not in blob_ids:
+            literal_blob_ids = [list_id, *decode_literal_list(record.plan.inline_blobs[list_id])]
+            literal_blob_ids += graph.get_arguments(task_index)[1]
         blob_ids.update(literal_blob_ids)
         page_size += len(arguments) + 4 * len(task.input_indices) + sum(map(len, literal_blob_ids))
         page_size += len(task.output.reference.inline_data or b"") if task.output else 0

@@ -9,13 +9,18 @@ from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, is_output_blob
 
 
+def create_blob_hasher(blob_id: BlobId) -> tuple["xxhash.xxh3_128 | hashlib._Hash", bytes]:
+    """Return a hash object, and its digest after the bytes of an intact blob."""
+    if is_output_blob(blob_id):
+        return xxhash.xxh3_128(), blob_id[1 : 1 + DIGEST_SIZE]
+    return hashlib.sha256(), blob_id[1:]
+
+
 class BlobVerifier:
     """The incremental form of `is_blob_intact`."""
 
     def __init__(self, blob_id: BlobId) -> None:
-        is_output = is_output_blob(blob_id)
-        self._hash = xxhash.xxh3_128() if is_output else hashlib.sha256()
-        self._expected_digest = blob_id[1 : 1 + DIGEST_SIZE] if is_output else blob_id[1:]
+        self._hash, self._expected_digest = create_blob_hasher(blob_id)
 
     def add_chunk(self, data: bytes | memoryview) -> None:
         self._hash.update(data)

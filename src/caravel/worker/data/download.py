@@ -5,9 +5,10 @@ from collections.abc import Callable
 import xxhash
 
 from caravel.protocol.errors import StorageFullError
+from caravel.store_client.blobs.verification import create_blob_hasher
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.object_store import ObjectStore
-from caravel.worker.data.objects import ObjectKey
+from caravel.worker.data.objects import BLOB_TASK_INDEX, ObjectKey
 
 
 def _ignore_change() -> None:
@@ -32,7 +33,10 @@ class Download:
         self.is_stored = self.is_closed = False
         self.on_change: Callable[[], None] = _ignore_change
         self.relay_callbacks: list[Callable[[], None]] = []  # Called once, on progress or a close.
-        self._hasher = xxhash.xxh3_128()
+        is_blob = key[1] == BLOB_TASK_INDEX
+        self._hasher, self._digest = (
+            create_blob_hasher(key[2]) if is_blob else (xxhash.xxh3_128(), key[2])
+        )
 
     def get_target(self, size: int) -> memoryview:
         """Return the destination of the next `size` bytes."""
@@ -50,7 +54,7 @@ class Download:
         self.record_data(self.get_target(end_offset - self.readable_size))
 
     def is_intact(self) -> bool:
-        return self._hasher.digest() == self.key[2]
+        return self._hasher.digest() == self._digest
 
     def store_object(self, store: ObjectStore) -> None:
         self.is_stored = True

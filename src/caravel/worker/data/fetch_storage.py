@@ -6,6 +6,7 @@ import logging
 from collections.abc import Callable
 from typing import Protocol
 
+from caravel.protocol.content_messages import is_worth_relaying
 from caravel.protocol.errors import CaravelError, StorageFullError
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.limits import KIB, MIB
@@ -67,7 +68,8 @@ class LocalFetchStorage:
         async def read_and_report() -> None:
             storage_error = None
             try:
-                async with self._store.reads.acquire_read(key) as is_needed:
+                is_relayed = is_worth_relaying(reference.size, reference.reader_count)
+                async with self._store.reads.acquire_read(key, is_relayed) as is_needed:
                     if is_needed:
                         async with self._read_slots:
                             await self._read_stored_output(key, reference)

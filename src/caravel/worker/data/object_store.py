@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from caravel.protocol.content_messages import ContentKey
 from caravel.protocol.identifiers import RunId, compute_digest
 from caravel.protocol.recovery_messages import compute_fingerprint, pack_fingerprints
 from caravel.protocol.tasks import OutputReference
@@ -10,8 +11,8 @@ from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.memory_manager import ExtentSource, MemoryManager, SpillDisk
-from caravel.worker.data.objects import BLOB_TASK_INDEX, ObjectKey, StoredObject
-from caravel.worker.data.shared_contents import ContentKey, SharedContents
+from caravel.worker.data.objects import BLOB_TASK_INDEX, ObjectKey, StoredObject, parse_content_key
+from caravel.worker.data.shared_contents import SharedContents
 
 
 class _RunObjects:
@@ -59,7 +60,8 @@ class ObjectStore:
 
     def get_object(self, key: ObjectKey) -> StoredObject | None:
         if (run := self._runs.get(key[0])) is None:
-            return None
+            content_key = parse_content_key(key)
+            return self.shared.objects.get(content_key) if content_key else None
         if (stored := run.by_key.get(key)) is None and (content_key := run.content_keys.get(key)):
             return self.shared.objects.get(content_key)
         return stored
@@ -114,8 +116,8 @@ class ObjectStore:
         if stored is None:
             return False
         stored.is_cacheable = reader_count > 1 or stored.content_key is not None
-        if stored.is_cacheable:
-            indices = self._runs[key[0]].fetched_indices
+        if stored.is_cacheable and (run := self._runs.get(key[0])):
+            indices = run.fetched_indices
             stored.is_reusable |= key[1] in indices  # Its eviction was premature.
             indices.add(key[1])
         stored.is_awaited = is_awaited
@@ -257,11 +259,16 @@ class ObjectStore:
 
     def _add_object(self, stored: StoredObject) -> None:
         run_id, task_index, _ = key = stored.key
-        run = self._track_run(run_id)
-        if stored.is_primary:
-            run.primaries[task_index] = key
-        content_key = None if stored.is_primary else run.content_keys.get(key)
-        if content_key and isinstance(stored.content, Buffer) and key not in run.by_key:
+        if (content_key := parse_content_key(key)) is None:
+            run = self._track_run(run_id)
+            if stored.is_primary:
+                run.primaries[task_index] = key
+            elif isinstance(stored.content, Buffer) and key not in run.by_key:
+                content_key = run.content_keys.get(key)
+        elif not self.shared.is_claimed(content_key):  # Its runs were released during the fetch.
+            self.memory.release_content(stored.content)
+            return
+        if content_key:
             stored.content_key = content_key
             existing = self.shared.objects.setdefault(content_key, stored)
         else:

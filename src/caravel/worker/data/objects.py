@@ -2,6 +2,7 @@
 
 from collections import OrderedDict
 
+from caravel.protocol.content_messages import ContentKey
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.worker.data.buffers import Buffer
 
@@ -9,10 +10,22 @@ ObjectKey = tuple[RunId, int, bytes]
 """`(run_id, task_index, digest)`."""
 
 BLOB_TASK_INDEX = -1
+_USER_PREFIX = "user:"
 
 
 def build_blob_key(run_id: RunId, blob_id: BlobId) -> ObjectKey:
     return run_id, BLOB_TASK_INDEX, blob_id
+
+
+def build_content_object_key(content_key: ContentKey) -> ObjectKey:
+    """Workers exchange a content under this key, since its holder may not know the run."""
+    return build_blob_key(_USER_PREFIX + content_key[0].hex(), content_key[1])
+
+
+def parse_content_key(key: ObjectKey) -> ContentKey | None:
+    if not key[0].startswith(_USER_PREFIX):
+        return None
+    return bytes.fromhex(key[0].removeprefix(_USER_PREFIX)), key[2]
 
 
 class StoredObject:
@@ -37,7 +50,7 @@ class StoredObject:
     def __init__(self, key: ObjectKey, content: bytes | Buffer, is_primary: bool) -> None:
         self.key = key
         self.content = content
-        self.content_key: tuple[bytes, BlobId] | None = None  # Set if it is in `SharedContents`.
+        self.content_key: ContentKey | None = None  # Set if it is in `SharedContents`.
         if isinstance(content, bytes):
             self.size, self.is_spilled = len(content), False
         else:

@@ -10,6 +10,7 @@ from caravel.transport.bulk_endpoint import BulkEndpoint
 from caravel.transport.credentials import Credentials
 from caravel.transport.listener import Listener
 from caravel.worker.data.clock import LoopClock
+from caravel.worker.data.content_relay import ContentRelay
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.fetch_storage import BlobReader, LocalFetchStorage
 from caravel.worker.data.fetcher import Fetcher
@@ -36,6 +37,7 @@ class DataPlane:
         clock, storage = LoopClock(), LocalFetchStorage(store, blob_client)
         is_zero_copy = not credentials.uses_tls
         self.fetcher = Fetcher(worker_id, clock, store, storage, counters, is_zero_copy)
+        self.relay = store.reads.relay = ContentRelay(self.fetcher)
         self.sender = Sender(clock, store, self.fetcher, counters, is_zero_copy)
         endpoint = self.endpoint = BulkEndpoint(listener, worker_id)
         self.pool = self.fetcher.network = ConnectionPool(

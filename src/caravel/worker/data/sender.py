@@ -25,7 +25,7 @@ from caravel.worker.data.download import Download
 from caravel.worker.data.fetcher import Fetcher
 from caravel.worker.data.object_fetch import ObjectFetch
 from caravel.worker.data.object_store import ObjectStore
-from caravel.worker.data.objects import ObjectKey
+from caravel.worker.data.objects import BLOB_TASK_INDEX, ObjectKey
 from caravel.worker.data.relay_tree import RelayTree
 from caravel.worker.data.send_window import SendQueue, SendWindow
 
@@ -38,6 +38,7 @@ _FRAMES_PER_WINDOW = 4
 _MIN_FRAME_SIZE = 256 * KIB
 _SIZE_PER_ITERATION = 2 * MIB
 _POLLS_PER_WINDOW = 2
+_CONTENT_TREE_LIFETIME_S = 60.0
 
 
 class ReaderLink(SendQueue, Protocol):
@@ -158,8 +159,7 @@ class Sender:
         if stored := self._store.get_object(key):
             content, size, stored.is_cacheable = stored.content, stored.size, True
             if wire.is_bulk_size(size) and not request.depth:
-                trees = self.relay_trees.setdefault(key[0], {})
-                tree = trees.get(key) or trees.setdefault(key, RelayTree(self._compute_arity(size)))
+                tree = self._track_tree(key, size)
                 relay = self._select_relay(tree, reader.worker_id, request.failed_relays)
                 if size >= MIN_SPLIT_OBJECT_SIZE and (
                     worker_ids := tree.select_second_sources(reader.worker_id)
@@ -192,6 +192,14 @@ class Sender:
             request.depth,
         )
         self._schedule_transfer(transfer)
+
+    def _track_tree(self, key: ObjectKey, size: int) -> RelayTree:
+        trees = self.relay_trees.setdefault(key[0], {})
+        if key not in trees:
+            trees[key] = RelayTree(self._compute_arity(size))
+            if key[1] == BLOB_TASK_INDEX:  # No run's release ends it, and its relays evict it.
+                self._clock.call_later(_CONTENT_TREE_LIFETIME_S, lambda: trees.__delitem__(key))
+        return trees[key]
 
     def _select_relay(
         self, tree: RelayTree, reader_id: WorkerId, failed_relays: list[WorkerId]

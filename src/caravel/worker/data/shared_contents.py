@@ -6,14 +6,11 @@ The store has all of them, so each can be evicted. See journal/equal-inputs.md.
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 
-from caravel.protocol.identifiers import BlobId
+from caravel.protocol.content_messages import ContentKey
 from caravel.worker.data.clock import Clock
 from caravel.worker.data.objects import StoredObject
 
 MAX_IDLE_TIME_S = 300.0
-
-ContentKey = tuple[bytes, BlobId]
-"""A user's key and a blob ID. So not even a run's timing shows what another user has sent."""
 
 
 class SharedContents:
@@ -51,6 +48,9 @@ class SharedContents:
         if not self._is_timer_scheduled:
             self._remove_expired_objects()
         return stored
+
+    def is_claimed(self, key: ContentKey) -> bool:
+        return key in self._claim_counts
 
     def discard_object(self, key: ContentKey) -> None:
         self._end_idle_time(key)

@@ -11,6 +11,7 @@ from caravel.protocol.limits import (
     MAX_CONCURRENT_BLOB_READS,
     MAX_HEAP_OBJECT_SIZE,
 )
+from caravel.protocol.literal_lists import decode_literal_list
 from caravel.protocol.plan import USER_KEY_SIZE, TaskTemplate
 from caravel.protocol.tasks import TaskSpec
 from caravel.store_client.blobs.client import BlobClient
@@ -19,6 +20,7 @@ from caravel.worker.data.local_store import LocalStore
 from caravel.worker.data.objects import ObjectKey, build_blob_key
 from caravel.worker.execution.blob_faults import BlobFaultDetector
 from caravel.worker.execution.blob_retries import retry_blob_transfer
+from caravel.worker.execution.function_literal_pins import FunctionLiteralPins
 
 _ENTRY_OVERHEAD_SIZE = 256
 
@@ -28,12 +30,18 @@ class _SpillFileNeededError(Exception):
         self.size = size
 
 
+def _list_code_ids(spec: TaskSpec) -> tuple[BlobId | None, ...]:
+    template = spec.template
+    return template.function_blob_id, template.environment_blob_id, template.literal_list_id
+
+
 class BlobCache:
     """Code stays on the heap for later runs. Literals and large code go to the object store."""
 
     def __init__(
         self, blob_client: BlobClient, store: LocalStore, faults: BlobFaultDetector
     ) -> None:
+        self.literal_pins = FunctionLiteralPins(store)
         self._faults = faults
         self._blob_client = blob_client
         self._store = store
@@ -71,14 +79,20 @@ class BlobCache:
     def has_blobs(self, spec: TaskSpec) -> bool:
         environment_id = spec.template.environment_blob_id
         return (
-            not spec.literal_blob_ids
+            not (spec.literal_blob_ids or spec.template.literal_list_id)
             and spec.template.function_blob_id in self._code
             and (environment_id is None or environment_id in self._code)
         ) or not self._list_missing_blobs(spec)
 
+    def list_function_literals(self, spec: TaskSpec) -> list[BlobId]:
+        """Return the listed literals, or none if their list is absent or they are pinned."""
+        list_id = spec.template.literal_list_id
+        if list_id is None or (spec.run_id, list_id) in self.literal_pins.by_key:
+            return []
+        return decode_literal_list(self.get_code(list_id) or b"")
+
     def _list_missing_blobs(self, spec: TaskSpec) -> list[BlobId]:
-        template = spec.template
-        blob_ids = (template.function_blob_id, template.environment_blob_id, *spec.literal_blob_ids)
+        blob_ids = *_list_code_ids(spec), *spec.literal_blob_ids, *self.list_function_literals(spec)
         return [
             blob_id
             for blob_id in blob_ids
@@ -106,23 +120,23 @@ class BlobCache:
 
         The tasks of a run share reads, so cancel the calls for a run only all together.
         """
-        reads = []
-        for blob_id in self._list_missing_blobs(spec):
-            key = build_blob_key(spec.run_id, blob_id)
-            reads.append(self._reads.get(key) or self._start_read(spec, blob_id, key))
-        await asyncio.gather(*reads)
+        if (list_id := spec.template.literal_list_id) and list_id not in self._code:
+            await self._share_read(spec, list_id)
+        await asyncio.gather(*[self._share_read(spec, x) for x in self._list_missing_blobs(spec)])
 
     def release_literals(self, spec: TaskSpec) -> None:
-        for blob_id in spec.literal_blob_ids:
+        for blob_id in (*spec.literal_blob_ids, *self.list_function_literals(spec)):
             self._store.unmark_awaited(build_blob_key(spec.run_id, blob_id))
 
     def cancel_reads(self, run_id: RunId) -> None:
         for key in [key for key in self._reads if key[0] == run_id]:
             self._reads.pop(key).cancel()
 
-    def _start_read(self, spec: TaskSpec, blob_id: BlobId, key: ObjectKey) -> asyncio.Task[None]:
-        if blob_id in spec.literal_blob_ids:
-            read = asyncio.create_task(self._read_literal(key))
+    def _share_read(self, spec: TaskSpec, blob_id: BlobId) -> asyncio.Task[None]:
+        if read := self._reads.get(key := build_blob_key(spec.run_id, blob_id)):
+            return read
+        if blob_id not in _list_code_ids(spec):
+            read = asyncio.create_task(self._read_literal(key, spec.template.relays_literals))
         else:
             read = asyncio.create_task(self._read_blob(spec.run_id, blob_id, is_literal=False))
         self._reads[key] = read
@@ -133,8 +147,8 @@ class BlobCache:
         if self._reads.get(key) is read:
             del self._reads[key]
 
-    async def _read_literal(self, key: ObjectKey) -> None:
-        async with self._store.reads.acquire_read(key) as is_needed:
+    async def _read_literal(self, key: ObjectKey, is_relayed: bool) -> None:
+        async with self._store.reads.acquire_read(key, is_relayed) as is_needed:
             if is_needed:
                 await self._read_blob(key[0], key[2], is_literal=True)
 

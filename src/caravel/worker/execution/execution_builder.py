@@ -4,18 +4,21 @@ import asyncio
 from collections.abc import Sequence
 
 from caravel.protocol.executor_messages import DataSource, FileRange
+from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.tasks import TaskSpec
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.object_store import ObjectStore
-from caravel.worker.data.objects import StoredObject, build_blob_key
+from caravel.worker.data.objects import ObjectKey, StoredObject, build_blob_key
 from caravel.worker.execution.blob_cache import BlobCache
 from caravel.worker.execution.executions import Execution
+from caravel.worker.execution.function_literal_pins import PinnedLiterals
 
 
 class PinnedExecution(Execution):
     """An execution, and the storage that must not be recycled until it ends."""
 
     pinned_objects: Sequence[StoredObject] = ()
+    shared_pins: PinnedLiterals | None = None
     output_buffer: Buffer | None = None
     submitted_at: float = 0.0
     disk_monitor: asyncio.Task[None] | None = None  # Set if it uses a spill file.
@@ -34,7 +37,7 @@ class ExecutionBuilder:
     def build_heap_execution(self, spec: TaskSpec) -> PinnedExecution | None:
         """Handle the common case: all that `spec` reads is on the heap, and so needs no pin."""
         code = self._blobs.get_template_code(spec.template)
-        if code is None or spec.literal_blob_ids:
+        if code is None or spec.literal_blob_ids or spec.template.literal_list_id:
             return None
         inputs = self._store.read_heap_inputs(spec.run_id, spec.inputs)
         if inputs is None:
@@ -53,6 +56,49 @@ class ExecutionBuilder:
         blob_ids = [*spec.literal_blob_ids, template.function_blob_id]
         if template.environment_blob_id is not None:
             blob_ids.append(template.environment_blob_id)
+        pinned_objects = self._pin_sources(run_id, blob_ids, sources, stored_keys)
+        if pinned_objects is None:
+            return None
+        environment = None if template.environment_blob_id is None else sources.pop()
+        execution = PinnedExecution(spec, sources.pop(), environment, sources)
+        execution.pinned_objects = pinned_objects
+        if template.literal_list_id and not self._pin_listed_literals(execution):
+            self.unpin_execution(execution)
+            return None
+        return execution
+
+    def unpin_execution(self, execution: PinnedExecution) -> None:
+        self._store.unpin_objects(execution.pinned_objects)
+        if execution.shared_pins:
+            self._blobs.literal_pins.remove_execution(execution.shared_pins)
+
+    def _pin_listed_literals(self, execution: PinnedExecution) -> bool:
+        spec, pins = execution.spec, self._blobs.literal_pins
+        key = spec.run_id, spec.template.literal_list_id
+        if (literals := pins.by_key.get(key)) is None:
+            blob_ids, sources = self._blobs.list_function_literals(spec), list[DataSource]()
+            if not blob_ids or (
+                (objects := self._pin_sources(spec.run_id, blob_ids, sources, {})) is None
+            ):
+                return False
+            literals = PinnedLiterals(key, objects, sources)
+        execution.listed_literals = literals.sources
+        if key not in pins.by_key and any(item.is_spilled for item in literals.objects):
+            # Each execution verifies its spill files, and watches their disk.
+            execution.pinned_objects = [*execution.pinned_objects, *literals.objects]
+        else:
+            execution.shared_pins = literals
+            pins.add_execution(literals)
+        return True
+
+    def _pin_sources(
+        self,
+        run_id: RunId,
+        blob_ids: list[BlobId],
+        sources: list[DataSource],
+        stored_keys: dict[int, ObjectKey],
+    ) -> list[StoredObject] | None:
+        """Append the blobs to `sources`, and fill in those at the indices of `stored_keys`."""
         for blob_id in blob_ids:
             data = self._blobs.get_code(blob_id)
             if data is None:
@@ -66,10 +112,7 @@ class ExecutionBuilder:
             sources[source_index] = (
                 content if isinstance(content, bytes) else get_file_range(content)
             )
-        environment = None if template.environment_blob_id is None else sources.pop()
-        execution = PinnedExecution(spec, sources.pop(), environment, sources)
-        execution.pinned_objects = pinned_objects
-        return execution
+        return pinned_objects
 
 
 def get_file_range(buffer: Buffer) -> FileRange:

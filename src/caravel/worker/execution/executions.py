@@ -32,6 +32,9 @@ class Execution(msgspec.Struct, eq=False):
     function_key: FunctionKey = (b"", None)
     executor_key: ExecutorKey = (b"", None, 1)
     sent_at: float = math.inf  # Unix time. Not set for the later tasks of a batch.
+    listed_literals: Sequence[
+        DataSource
+    ] = ()  # Only an executor that loads the function gets them.
 
     def __post_init__(self) -> None:
         template = self.spec.template

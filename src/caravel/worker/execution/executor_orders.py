@@ -26,7 +26,7 @@ class ExecutorOrder:
         self.client_digest = hashlib.blake2b(key_data, digest_size=CLIENT_DIGEST_SIZE).digest()
         code = FunctionCode(b"", environment, None, execution.get_user_key())
         is_small = isinstance(function, bytes) and len(function) <= MAX_PRELOADED_FUNCTION_SIZE
-        if is_small and not spec.literal_blob_ids:
+        if is_small and not (spec.literal_blob_ids or spec.template.literal_list_id):
             self.function_id, code.function = spec.template.function_blob_id, function
         self.load_request = LoadFunction(
             execution.function_key, code, spec.run_id, spec.template.requires_isolation

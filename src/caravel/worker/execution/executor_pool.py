@@ -260,7 +260,7 @@ class ExecutorPool(Generic[ExecutionT]):
             code,
             spec.arguments,
             [*sources[:input_count]],
-            [*sources[input_count:]],
+            [*sources[input_count:], *(execution.listed_literals if code else ())],
             template.timeout_s is not None,
             spec.expected_digest,
             spec.run_id,

@@ -246,8 +246,8 @@ class TaskRunner:
     ) -> None:
         if execution.disk_monitor is not None:
             execution.disk_monitor.cancel()
-        if execution.pinned_objects:
-            self._store.unpin_objects(execution.pinned_objects)
+        if execution.pinned_objects or execution.shared_pins:
+            self._builder.unpin_execution(execution)
         output = self._build_output(execution.spec, reply, log_text)
         if execution.submitted_at:
             held_s = time.monotonic() - execution.submitted_at
@@ -262,7 +262,7 @@ class TaskRunner:
     def handle_execution_failure(self, execution: PinnedExecution, failure: TaskFailure) -> None:
         if execution.disk_monitor is not None:
             execution.disk_monitor.cancel()
-        self._store.unpin_objects(execution.pinned_objects)
+        self._builder.unpin_execution(execution)
         execution.release_output_buffer()
         if failure.kind != "cancelled":
             if execution.submitted_at:
@@ -289,7 +289,7 @@ class TaskRunner:
             try:
                 is_intact = await self._store.verify_spilled(execution.pinned_objects)
             except TimeoutError as error:
-                self._store.unpin_objects(execution.pinned_objects)
+                self._builder.unpin_execution(execution)
                 message = f"the task needs a spill file, and its disk hangs: {error.strerror}"
                 failure = TaskFailure("worker_fault", DISK_HUNG_TYPE_NAME, message)
                 self._events.handle_task_failure(execution.spec, failure)
@@ -298,13 +298,13 @@ class TaskRunner:
                 self._monitor_disk(execution)
                 self._pool.submit_execution(execution)
             else:
-                self._store.unpin_objects(execution.pinned_objects)
+                self._builder.unpin_execution(execution)
                 self._events.handle_task_interrupted(execution.spec)
 
         def unpin_if_cancelled(task: asyncio.Task[None]) -> None:
             # A `finally` would not run if the task is cancelled before its first step.
             if task.cancelled():
-                self._store.unpin_objects(execution.pinned_objects)
+                self._builder.unpin_execution(execution)
 
         self._coroutines.start_coroutine(execution.spec.run_id, verify_inputs()).add_done_callback(
             unpin_if_cancelled

@@ -24,7 +24,7 @@ class InputRequests:
         if can_transfer and not self._runner.is_memory_scarce():
             return True
         spec = task.spec
-        if spec.literal_blob_ids:
+        if spec.literal_blob_ids or spec.template.literal_list_id:
             return False
         # A small read from the store takes a round trip and no link time, so many can overlap.
         outputs = self._list_unrequested(task.run, spec.inputs)
