@@ -12,6 +12,7 @@ from caravel.protocol.tasks import BlobReceipt
 BLOB_CHANNEL = "blob"
 # Sent before TLS, so that a replica can pass the connection to its blob process.
 BLOB_CONNECTION_PREFIX = b"B"
+READ_TOKEN_SIZE = 16
 
 # A blob ID becomes a file name, so its length is checked when it is decoded.
 CheckedBlobId = Annotated[BlobId, Meta(min_length=1 + DIGEST_SIZE, max_length=64)]

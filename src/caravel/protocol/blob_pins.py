@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from caravel.protocol.identifiers import (
     DIGEST_SIZE,
+    RUN_ID_SIZE,
     BlobId,
     RunId,
     build_output_blob_id,
@@ -21,7 +22,7 @@ PinId = BlobId
 
 _PIN_PREFIX = b"p"
 _RUN_ID_OFFSET = len(_PIN_PREFIX) + DIGEST_SIZE
-_PIN_ID_SIZE = _RUN_ID_OFFSET + 14 + 1
+_PIN_ID_SIZE = _RUN_ID_OFFSET + RUN_ID_SIZE + 1
 
 ShardIndex = Annotated[int, Meta(ge=0, lt=MAX_SHARD_COUNT)]
 CheckedPinId = Annotated[PinId, Meta(min_length=_PIN_ID_SIZE, max_length=_PIN_ID_SIZE)]

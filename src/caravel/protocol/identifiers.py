@@ -19,6 +19,7 @@ BlobId = bytes
 """A kind prefix, then a SHA-256 hash (content) or an output digest and its run ID (output)."""
 
 DIGEST_SIZE = 16
+RUN_ID_SIZE = 14  # In bytes.
 _NAMESPACE_OFFSET = 16
 _CONTENT_PREFIX = b"c"
 _CONTENT_BLOB_ID_SIZE = 33

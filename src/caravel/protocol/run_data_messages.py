@@ -109,4 +109,8 @@ class FollowLogs(Message):
 
 def list_stored_imports(outputs: Iterable[ImportedOutput]) -> dict[BlobId, ImportedOutput]:
     stored_outputs = (output for output in outputs if output.reference.is_stored)
-    return {output.reference.get_blob_id(output.run_id): output for output in stored_outputs}
+    return {
+        blob_id: output
+        for output in stored_outputs
+        for blob_id in output.reference.list_blob_ids(output.run_id)
+    }

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from caravel.protocol.blob_pins import ShardIndex, build_pin_id
+from caravel.protocol.blob_stripes import StripeTable, build_striped_id, split_blob_id
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId, build_output_blob_id
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_SUMMARIZED_INPUT_COUNT
 from caravel.protocol.output_forms import CommittedForm, Remainder
@@ -48,17 +49,25 @@ class OutputReference(Record):
     blob_shard_index: ShardIndex | None = None
     format_version: int = 0  # These two are those of `TaskOutput`.
     value_digest: bytes = b""
+    stripes: StripeTable = b""  # Set if several pins of `source_run_id` hold it instead.
 
     def __post_init__(self) -> None:
         if not 0 <= self.size <= MAX_OUTPUT_SIZE:
             self.size = clamp_size(self.size)
 
     def get_blob_id(self, run_id: RunId) -> BlobId:
-        """Return the ID by which runs reference and read the blob. It may be that of a pin."""
+        """Return the ID by which the output is read. It may be a pin's, or a striped one."""
         run_id = self.source_run_id or run_id
+        if self.stripes:
+            return build_striped_id(run_id, self.size, self.stripes)
         if self.blob_shard_index is None:
             return build_output_blob_id(run_id, self.digest)
         return build_pin_id(run_id, self.digest, self.blob_shard_index)
+
+    def list_blob_ids(self, run_id: RunId) -> list[BlobId]:
+        """Return the IDs that a run references to keep the output."""
+        blob_id = self.get_blob_id(run_id)
+        return split_blob_id(blob_id) if self.stripes else [blob_id]
 
     @property
     def size_per_reader(self) -> int:
@@ -161,6 +170,7 @@ class TaskOutput(Record):
     remainder: Remainder | None = None  # With it, an unverified output needs no upload.
     load_s: float = 0.0  # From the request to its executor until `started_at`, if that is notable.
     executor_wait_s: float = 0.0  # From taking its slot until that request, likewise.
+    stripes: StripeTable = b""  # Their holders have logged a pin for each.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

@@ -10,26 +10,27 @@ from collections.abc import Callable
 
 import msgspec
 
+from caravel.protocol.blob_messages import READ_TOKEN_SIZE
 from caravel.protocol.blob_pins import resolve_blob_id
+from caravel.protocol.blob_stripes import split_blob_id
 from caravel.protocol.client_messages import RunResult, SubmitRun
 from caravel.protocol.errors import PermissionDeniedError
 from caravel.protocol.identifiers import BlobId
 from caravel.transport.credentials import Principal
 
-_TOKEN_SIZE = 16
-
 
 def create_read_token(cluster_secret: bytes, principal: Principal, blob_id: BlobId) -> bytes:
     """Return the proof that `principal`, and nobody else, may read `blob_id`."""
     message = b"read\0" + principal.name.encode() + b"\0" + resolve_blob_id(blob_id)
-    return hmac.digest(cluster_secret, message, "sha256")[:_TOKEN_SIZE]
+    return hmac.digest(cluster_secret, message, "sha256")[:READ_TOKEN_SIZE]
 
 
 def create_output_token(
     issue_token: Callable[[BlobId], bytes], blob_id: BlobId, size: int
 ) -> bytes:
-    """Return a read token, followed by the proof of `size` that an import of the output needs."""
-    return issue_token(blob_id) + issue_token(blob_id + size.to_bytes(8))  # That is no blob's ID.
+    """Return a read token per stripe, then the proof of `size` that an import needs."""
+    size_proof = issue_token(blob_id + size.to_bytes(8))  # That is no blob's ID.
+    return b"".join(map(issue_token, split_blob_id(blob_id))) + size_proof
 
 
 def add_read_tokens(cluster_secret: bytes, principal: Principal, result: RunResult) -> RunResult:
@@ -59,5 +60,5 @@ def may_read_blob(
     cluster_secret: bytes, principal: Principal, blob_id: BlobId, read_token: bytes
 ) -> bool:
     return principal.role != "user" or hmac.compare_digest(
-        read_token[:_TOKEN_SIZE], create_read_token(cluster_secret, principal, blob_id)
+        read_token[:READ_TOKEN_SIZE], create_read_token(cluster_secret, principal, blob_id)
     )

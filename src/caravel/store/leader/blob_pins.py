@@ -81,6 +81,12 @@ class PinExchange:
         if not self._audit_delay_tick_count:
             self._audit_next_page()
 
+    def _deliver_message(self, shard_index: int, message: CheckPins | ObsoletePins) -> None:
+        if shard_index == self._shard_index:  # A shard also pins the stripes of its own runs.
+            self.handle_message(message)
+        else:
+            self._send_message(shard_index, message)
+
     def _report_obsolete_pins(self) -> None:
         pin_ids = list(itertools.islice(self._unchecked_ids, MAX_BLOB_BATCH_COUNT))
         for pin_id in pin_ids:
@@ -94,12 +100,12 @@ class PinExchange:
         }
         obsolete_ids = (item for item in unreferenced_ids if get_pin_run_id(item) in final_run_ids)
         for holder_index, batch in _group_pins(obsolete_ids, get_pin_holder_index).items():
-            self._send_message(holder_index, ObsoletePins(batch))
+            self._deliver_message(holder_index, ObsoletePins(batch))
 
     def _audit_next_page(self) -> None:
         pin_ids = self._state.history.list_pins(self._audit_cursor, AUDIT_PAGE_SIZE)
         for owner_index, batch in _group_pins(pin_ids, get_pin_owner_index).items():
-            self._send_message(owner_index, CheckPins(batch))
+            self._deliver_message(owner_index, CheckPins(batch))
         if len(pin_ids) == AUDIT_PAGE_SIZE:
             self._audit_cursor = resolve_blob_id(pin_ids[-1]), pin_ids[-1]
             self._audit_delay_tick_count = AUDIT_PAGE_TICK_COUNT

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from caravel.protocol import limits, run_data_limits
-from caravel.protocol.blob_pins import get_pin_owner_index, is_pin_id
+from caravel.protocol.blob_pins import is_pin_id
 from caravel.protocol.errors import (
     ClusterUnavailableError,
     GraphError,
@@ -124,15 +124,16 @@ class OutputCopier:
         return {blob_id: receipts for result in results for blob_id, receipts in result.items()}
 
     def _replace_foreign_pins(self, imports: RunImports) -> dict[BlobId, BlobId]:
-        """Point the references at this shard instead, and return the pin ID of each new blob ID."""
+        """Point the references at this shard instead, and return the source of each new blob ID."""
         source_ids = {}
         for output in imports.list_outputs():
             reference = output.reference
-            if reference.is_stored and reference.blob_shard_index is not None:
-                pin_id = reference.get_blob_id(output.run_id)
-                if get_pin_owner_index(pin_id) != self._shard_index:
-                    reference.blob_shard_index = None
-                    source_ids[reference.get_blob_id(output.run_id)] = pin_id
+            has_pins = reference.blob_shard_index is not None or reference.stripes
+            owner_index = get_shard_index(reference.source_run_id or output.run_id)
+            if reference.is_stored and has_pins and owner_index != self._shard_index:
+                source_id = reference.get_blob_id(output.run_id)
+                reference.blob_shard_index, reference.stripes = None, b""
+                source_ids[reference.get_blob_id(output.run_id)] = source_id
         return source_ids
 
     async def _copy_batch(

@@ -91,7 +91,12 @@ def list_blob_ids(record: RunRecord) -> list[BlobId]:
     run_id, table = record.header.run_id, record.reuse.table if record.reuse else {}
     return [
         *record.plan.stored_blob_ids,
-        *[item.get_blob_id(run_id) for item in record.outputs if item and item.is_stored],
+        *[
+            blob_id
+            for item in record.outputs
+            if item and item.is_stored
+            for blob_id in item.list_blob_ids(run_id)
+        ],
         *list_stored_imports(itertools.chain.from_iterable(table.values())),
     ]
 

@@ -91,7 +91,7 @@ def reuse_returned_tasks(
     for index, item in sorted(reused_outputs.items()):
         _import_output(run, run_indices[index], item)
         if item.reference.is_stored:
-            run.context.new_blob_ids.append(item.reference.get_blob_id(item.run_id))
+            run.context.new_blob_ids += item.reference.list_blob_ids(item.run_id)
     _mark_temporary_imports(run, outputs_by_run_index)
     expect_restores(run, map(run_indices.__getitem__, new_indices))
 

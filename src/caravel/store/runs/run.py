@@ -243,13 +243,15 @@ class ActiveRun:
 
     def add_output_blob(self, reference: OutputReference, output: TaskOutput) -> bool:
         """Point `reference` to the uploaded `output`, or return False if its receipts are stale."""
-        is_pinned = output.blob_shard_index is not None  # No pin ends before its run is final.
+        # No pin ends before its run is final.
+        is_pinned = output.blob_shard_index is not None or bool(output.stripes)
         reference.is_stored, reference.blob_shard_index = True, output.blob_shard_index
         reference.source_run_id = self.run_id if is_pinned else None
-        blob_id = reference.get_blob_id(self.run_id)
-        if not (is_pinned or self.context.are_receipts_current(output.receipts or [], [blob_id])):
+        reference.stripes = output.stripes
+        blob_ids = reference.list_blob_ids(self.run_id)
+        if not (is_pinned or self.context.are_receipts_current(output.receipts or [], blob_ids)):
             return False
-        self.context.new_blob_ids.append(blob_id)
+        self.context.new_blob_ids += blob_ids
         is_optional = output.is_unverified and not output.needs_checkpoint
         self.mark_if_temporary(reference.task_index, output.size, is_optional)
         if self.context.rules.version >= 5:
@@ -417,7 +419,7 @@ class ActiveRun:
         for task_index in task_indices:
             del record.temporary_indices[task_index]
             if (output := record.outputs[task_index]) and output.is_stored:
-                self.context.dropped_blob_ids.append(output.get_blob_id(self.run_id))
+                self.context.dropped_blob_ids += output.list_blob_ids(self.run_id)
                 record.outputs[task_index] = replace(output, is_stored=False)
                 record.temporary_size -= output.size
         if record.reuse is not None:

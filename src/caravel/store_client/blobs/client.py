@@ -14,6 +14,7 @@ from typing import TypeVar
 
 from caravel.protocol.blob_messages import BlobsSaved, RequestCollection, SignedUpload, SignUpload
 from caravel.protocol.blob_pins import find_blob_shard
+from caravel.protocol.blob_stripes import list_stripes, split_blob_id
 from caravel.protocol.errors import (
     BlobTransferError,
     ClusterUnavailableError,
@@ -23,7 +24,7 @@ from caravel.protocol.identifiers import BlobId, RunId, is_content_blob, is_outp
 from caravel.protocol.limits import MAX_DIRECT_BUCKET_UPLOAD_SIZE
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store_client.blobs.concurrency import run_pipelined
-from caravel.store_client.blobs.download import ReplicaDownload
+from caravel.store_client.blobs.download import Allocator, ReplicaDownload
 from caravel.store_client.blobs.equal_uploads import EqualUploads
 from caravel.store_client.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink, LinkPool
 from caravel.store_client.blobs.majority_upload import MAX_UNRELAYED_SIZE, Lag, MajorityUpload
@@ -38,6 +39,7 @@ from caravel.store_client.blobs.sending import (
     merge_receipts,
     split_into_parts,
 )
+from caravel.store_client.blobs.striped_download import read_stripes
 from caravel.transport.credentials import Credentials
 
 logger = logging.getLogger(__name__)
@@ -161,7 +163,7 @@ class BlobClient:
         run_id: RunId,
         blob_id: BlobId,
         timeout_s: float | None,
-        allocate: Callable[[int], memoryview] | None = None,
+        allocate: Allocator | None = None,
         semaphore: asyncio.Semaphore | None = None,
         read_token: bytes = b"",
     ) -> memoryview:
@@ -170,9 +172,25 @@ class BlobClient:
         `allocate(size)` supplies the buffer. It is called again when a read restarts.
         `semaphore` is held per attempt, so a blob that no replica has blocks no other read.
         """
+        read_single_blob = functools.partial(self._read_single_blob, run_id, timeout_s, semaphore)
+        if stripes := list_stripes(blob_id):
+            return await read_stripes(stripes, read_single_blob, allocate, read_token)
+        return await read_single_blob(blob_id, allocate, read_token, None)
 
+    async def _read_single_blob(
+        self,
+        run_id: RunId,
+        timeout_s: float | None,
+        semaphore: asyncio.Semaphore | None,
+        blob_id: BlobId,
+        allocate: Allocator | None,
+        read_token: bytes,
+        window: asyncio.Semaphore | None,
+    ) -> memoryview:
         async def download_blob(link: BlobLink, silence_timeout_s: float) -> memoryview:
             download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s, read_token)
+            if window is not None:
+                download.reserve_link = lambda: window
             async with semaphore or contextlib.nullcontext():
                 return await download.read_blob(allocate)
 
@@ -189,6 +207,7 @@ class BlobClient:
         self, run_id: RunId, blob_id: BlobId, timeout_s: float, read_token: bytes
     ) -> bytes:
         """Return up to `BLOB_CHUNK_SIZE` bytes, which no digest verifies."""
+        blob_id = split_blob_id(blob_id)[0]
 
         async def download_chunk(link: BlobLink, silence_timeout_s: float) -> bytes:
             download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s, read_token)

@@ -42,6 +42,15 @@ async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
     await asyncio.gather(*tasks, return_exceptions=True)
 
 
+async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> list[ResultT]:
+    """Like `asyncio.gather`, but the first error cancels the others, and waits for their end."""
+    tasks = list(map(asyncio.create_task, coroutines))
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        await cancel_tasks(tasks)
+
+
 async def _discard_result(result: object) -> None:
     pass
 

@@ -27,6 +27,9 @@ from caravel.store_client.blobs.verification import BlobVerifier
 _MADV_POPULATE_WRITE = 23
 _DISK_TIMEOUT_FACTOR = 4  # Like the silence timeout, it grows with each round over the replicas.
 
+Allocator = Callable[[int], memoryview]
+"""Takes the size of a blob, and returns the buffer for it."""
+
 SizeRecorder = Callable[[int], object]
 """Takes the number of bytes that arrived."""
 
@@ -52,10 +55,10 @@ class ReplicaDownload:
         self._blob_id = resolve_blob_id(blob_id)
         self._silence_timeout_s = silence_timeout_s
 
-    async def read_blob(self, allocate: Callable[[int], memoryview] | None) -> memoryview:
+    async def read_blob(self, allocate: Allocator | None) -> memoryview:
         first_chunk = await self.read_chunk(0)
         blob_size = first_chunk.blob_size
-        buffer = allocate(blob_size) if allocate else _allocate_buffer(blob_size)
+        buffer = allocate(blob_size) if allocate else allocate_buffer(blob_size)
         if len(buffer) < blob_size:
             # `allocate` returned a buffer of the committed size, which this copy exceeds.
             raise self._report_corruption()
@@ -106,7 +109,7 @@ class ReplicaDownload:
         return BlobMissingError(f"address={self._link.address} has a corrupt copy")
 
 
-def _allocate_buffer(size: int) -> memoryview:
+def allocate_buffer(size: int) -> memoryview:
     # `bytearray` zeroes all its pages at once, which would stall the event loop for a large blob.
     if size <= BLOB_CHUNK_SIZE:
         return memoryview(bytearray(size))

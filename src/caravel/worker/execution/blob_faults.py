@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from caravel.protocol.blob_messages import Ping
 from caravel.protocol.blob_pins import find_blob_shard
+from caravel.protocol.blob_stripes import split_blob_id
 from caravel.protocol.errors import BlobMissingError, CaravelError
 from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
 from caravel.protocol.limits import MAX_EXCLUDED_WORKER_COUNT
@@ -46,8 +47,11 @@ class BlobFaultDetector:
         self.get_shard_period = get_shard_period
 
     async def check_read(self, run_id: RunId, period: int | None, blob_id: BlobId) -> None:
-        """Raise `BlobFaultError` if every replica says that it lacks the blob."""
+        """Raise `BlobFaultError` if every replica says that it lacks the blob, or one stripe."""
+        for stripe_id in split_blob_id(blob_id):
+            await self._check_blob(run_id, period, stripe_id)
 
+    async def _check_blob(self, run_id: RunId, period: int | None, blob_id: BlobId) -> None:
         async def is_missing(link: BlobLink) -> bool:
             try:
                 await ReplicaDownload(link, run_id, blob_id, PROBE_TIMEOUT_S).read_chunk(0)
