@@ -16,7 +16,7 @@ import uvloop
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from caravel.configuration.certificates import add_certificates
-from caravel.heap_trimming import limit_heap_fragmentation
+from caravel.system.heap_trimming import limit_heap_fragmentation
 from caravel.transport.credentials import create_node_credentials
 from caravel.transport.tls import NODE_SERVER_NAME, create_server_context, get_client_context
 

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from caravel.file_system import sync_path
+from caravel.system.file_system import sync_path
 
 DATA = os.urandom(16_000)
 GROUPS = [range(start, start + 50) for start in range(0, 1000, 50)]

@@ -7,10 +7,10 @@ import importlib
 import sys
 from typing import TYPE_CHECKING
 
-from caravel import initial_random_state  # noqa: F401
+from caravel.protocol import stored_names  # noqa: F401
+from caravel.system import initial_random_state  # noqa: F401
 
 if TYPE_CHECKING:
-    from caravel.atomic_files import write_atomically
     from caravel.client.async_client import AsyncClient, connect_async
     from caravel.client.async_run import AsyncRun
     from caravel.client.client import Client, connect
@@ -52,6 +52,7 @@ if TYPE_CHECKING:
         SignatureError,
     )
     from caravel.protocol.usage_messages import UserUsage
+    from caravel.task_io.atomic_files import write_atomically
 
 __all__ = [
     "AsyncClient",
@@ -124,7 +125,7 @@ _MODULE_NAMES = {
     "run_sequential": "caravel.graph.sequential",
     "setup": "caravel.graph.setup_functions",
     "task": "caravel.graph.nodes",
-    "write_atomically": "caravel.atomic_files",
+    "write_atomically": "caravel.task_io.atomic_files",
 }
 
 
@@ -139,7 +140,7 @@ if not TYPE_CHECKING:
         if name not in __all__:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
         if _MODULE_NAMES.get(name) == "caravel.cluster.local":
-            from caravel.platforms import can_run_nodes, raise_platform_error
+            from caravel.configuration.platforms import can_run_nodes, raise_platform_error
 
             if not can_run_nodes():
                 return raise_platform_error

@@ -12,7 +12,7 @@ import xarray as xr
 import zarr
 
 import caravel
-from caravel.birth_times import read_birth_time
+from caravel.graph.dask_adapter.birth_times import read_birth_time
 
 TIMEOUT_S = 120
 

@@ -166,7 +166,9 @@ def test_read_that_fills_the_cache_of_a_yielded_item_is_not_refused(create_item,
 
 
 def test_run_of_an_earlier_release_keeps_the_last_state(monkeypatch):
-    monkeypatch.setattr("caravel.serialization.copy_policy.copy_policy.is_refusing", False)
+    monkeypatch.setattr(
+        "caravel.serialization.finalization.copy_policy.copy_policy.is_refusing", False
+    )
     items = complete_after_yield(list, list.append)
     assert list(materialize_iterators(items)) == [[1], [2], [3]]
 

@@ -11,7 +11,7 @@ import weakref
 import pytest
 
 import caravel
-from caravel.serialization.copy_policy import copy_policy
+from caravel.serialization.finalization.copy_policy import copy_policy
 
 TIMEOUT_S = 120
 

@@ -14,8 +14,8 @@ from scipy import stats
 
 import caravel
 from caravel.protocol.plan import build_task_seed
-from caravel.serialization.random_seeds import task_seeder
-from caravel.serialization.twister_seeds import has_chosen_seed
+from caravel.serialization.randomness.random_seeds import task_seeder
+from caravel.serialization.randomness.twister_seeds import has_chosen_seed
 
 GENERATOR_TYPES = [random.Random, np.random.RandomState, np.random.default_rng]
 
@@ -117,7 +117,7 @@ def test_seeds_do_not_prevent_reuse(client):
 def test_generator_that_a_task_imports_is_seeded():
     program = """if True:
         import sys
-        from caravel.serialization.random_seeds import task_seeder
+        from caravel.serialization.randomness.random_seeds import task_seeder
         task_seeder.start_executor()
         assert "numpy.random" not in sys.modules
         results = []

@@ -1,6 +1,7 @@
 """Runs the code blocks of the users' documentation in order, as a reader would."""
 
 import importlib
+import inspect
 import os
 import re
 import subprocess
@@ -47,4 +48,7 @@ def test_names_in_stored_pickles_exist():
     assert rows
     for module_name, names_text in rows:
         module = importlib.import_module(f"caravel.{module_name}")
-        assert set(re.findall(r"`(\w+)`", names_text)) <= vars(module).keys()
+        for name in re.findall(r"`(\w+)`", names_text):
+            member = getattr(module, name)
+            if inspect.isfunction(member) or inspect.isclass(member):
+                assert member.__module__ == module.__name__

@@ -4,8 +4,9 @@ With the argument `direct`, a program makes plain calls. Otherwise it submits th
 """
 
 from caravel.protocol import limits
-from caravel.serialization import columns, values
+from caravel.serialization import values
 from caravel.serialization.arguments import encoder, pickler
+from caravel.serialization.pickling import columns
 from caravel.serialization.task_state import buffers, large_collections
 
 _SIZE_THRESHOLDS = (

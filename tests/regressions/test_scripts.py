@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 import caravel
-from caravel.birth_times import read_birth_time
+from caravel.graph.dask_adapter.birth_times import read_birth_time
 from tests.regressions.scripts import SUPPORT_DIRECTORY, list_scripts
 
 SCRIPT_TIMEOUT_S = 900

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from numpy.lib.stride_tricks import as_strided, sliding_window_view
 
 from caravel.protocol.output_forms import CommittedForm
-from caravel.serialization import array_views
+from caravel.serialization.memory import array_views
 from caravel.serialization.outputs import SerializedOutput, reproduce_output, serialize_output
 from caravel.serialization.values import compute_segments_digest, deserialize_value
 

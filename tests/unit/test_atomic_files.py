@@ -11,7 +11,7 @@ import pytest
 import rasterio
 
 import caravel
-from caravel.task_hooks import task_hooks
+from caravel.task_io.task_hooks import task_hooks
 
 
 def test_overlapping_writers_leave_only_a_whole_file(tmp_path):

@@ -5,8 +5,8 @@ import pickle
 
 import pytest
 
-from caravel.serialization.classes import register_class
 from caravel.serialization.identity.pickles import PickleHasher
+from caravel.serialization.user_classes.classes import register_class
 
 
 def hash_value(value):

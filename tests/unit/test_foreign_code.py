@@ -4,7 +4,7 @@ import pytest
 
 from caravel.graph.metadata import create_run_scope
 from caravel.protocol.run_metadata import RunMetadata, add_python_version, encode_metadata
-from caravel.serialization.foreign_code import PYTHON_MINOR_VERSION
+from caravel.serialization.pickling.foreign_code import PYTHON_MINOR_VERSION
 from caravel.serialization.values import deserialize_value, serialize_value
 
 

@@ -2,7 +2,7 @@ import asyncio
 import gc
 import weakref
 
-from caravel import heap_trimming
+from caravel.system import heap_trimming
 from tests.support import wait_until_async
 
 

@@ -10,8 +10,8 @@ import pytest
 
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.output_forms import CommittedForm
-from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.outputs import reproduce_output, serialize_output
+from caravel.serialization.pickling.canonical import ValuePickler
 from tests.value_recipes import Band, Pair, copy_value, serialize_to_bytes
 
 Point = collections.namedtuple("Point", "x y")

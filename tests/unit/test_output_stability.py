@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from caravel.serialization.output_stability import output_stability
 from caravel.serialization.outputs import serialize_output
+from caravel.serialization.task_outputs.output_stability import output_stability
 
 PROGRAM = """
 import collections, dataclasses, datetime, decimal, json, pathlib, sys, typing, uuid

@@ -5,7 +5,7 @@ import pytest
 
 from caravel.protocol.output_forms import OUTPUT_FORMAT_VERSION
 from caravel.serialization import values
-from caravel.serialization.plain_arrays import pickle_plain_array
+from caravel.serialization.memory.plain_arrays import pickle_plain_array
 
 SHAPES = [(0,), (1,), (255, 2), (256,), (4095,), (4096,), (65536,), (3, 3, 3), (0, 2**31)]
 

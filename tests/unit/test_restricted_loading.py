@@ -19,12 +19,12 @@ import uuid
 import numpy as np
 import pytest
 
-from caravel.serialization.arrays import build_array, build_transposed_array
-from caravel.serialization.columns import load_dict_items
-from caravel.serialization.exceptions import PortableException
 from caravel.serialization.identity.pickles import PickleHasher
-from caravel.serialization.instances import create_object, fill_object, set_raw_attributes
-from caravel.serialization.reducers import _create_code
+from caravel.serialization.memory.arrays import build_array, build_transposed_array
+from caravel.serialization.pickling.columns import load_dict_items
+from caravel.serialization.pickling.exceptions import PortableException
+from caravel.serialization.pickling.instances import create_object, fill_object, set_raw_attributes
+from caravel.serialization.pickling.reducers import _create_code
 from caravel.serialization.restricted.file_handles import load_without_file_handles
 from caravel.serialization.restricted.loader import load_restricted_value
 from caravel.serialization.restricted.placeholders import RestrictedValueError

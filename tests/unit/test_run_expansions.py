@@ -3,11 +3,11 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from caravel.garbage_collection import pause_garbage_collection
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.plan import ReturnedGraph
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.runs.reports import build_run_result, list_blob_ids, list_tasks
+from caravel.system.garbage_collection import pause_garbage_collection
 from tests.run_driver import RunDriver, build_plan, build_template
 
 

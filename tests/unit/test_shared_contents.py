@@ -7,9 +7,9 @@ import numpy as np
 
 from caravel.protocol.identifiers import compute_content_blob_id, generate_run_id
 from caravel.protocol.limits import MIB
-from caravel.serialization import literal_ids, repeated_literals
 from caravel.serialization.arguments.snapshots import snapshot_argument
-from caravel.serialization.large_bytes import MIN_HUGE_PAGES_SIZE, join_buffers
+from caravel.serialization.literals import literal_ids, repeated_literals
+from caravel.serialization.literals.large_bytes import MIN_HUGE_PAGES_SIZE, join_buffers
 from caravel.serialization.values import deserialize_value
 from caravel.worker.data import shared_contents, shared_reads
 from caravel.worker.data.objects import build_blob_key

@@ -11,8 +11,8 @@ import pytest
 import scipy.stats
 import shapely
 
-from caravel.serialization import set_layout
-from caravel.serialization.array_overlaps import split_by_overlap
+from caravel.serialization.memory.array_overlaps import split_by_overlap
+from caravel.serialization.pickling import set_layout
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value
 from tests.value_recipes import copy_value, serialize_to_bytes

@@ -7,9 +7,9 @@ import dask.array as da
 import pytest
 
 import caravel
-from caravel import staged_writes
 from caravel.graph.dask_adapter import editing
 from caravel.graph.dask_adapter.collections import compile_submission
+from caravel.task_io import staged_writes
 
 CHUNK_COUNT = 50
 

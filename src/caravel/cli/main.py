@@ -10,7 +10,7 @@ import sys
 import click
 
 from caravel.cli.output import CommandGroup, print_text
-from caravel.platforms import can_run_nodes, raise_platform_error
+from caravel.configuration.platforms import can_run_nodes, raise_platform_error
 from caravel.protocol.errors import CaravelError
 
 _INTERRUPTED_EXIT_CODE = 130

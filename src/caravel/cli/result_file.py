@@ -21,7 +21,7 @@ class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_array = numpy is not None and issubclass(cls, numpy.ndarray)
         if is_array and cls.__name__ == "MaskedArray" and cls.__module__.startswith("numpy."):
             if value.hardmask or type(value.data).__module__ != "numpy":
-                from caravel.serialization.arrays import build_masked_array
+                from caravel.serialization.memory.arrays import build_masked_array
 
                 arguments = value.data, value.mask, value._fill_value, value.hardmask
                 return build_masked_array, arguments

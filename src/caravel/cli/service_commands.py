@@ -35,10 +35,10 @@ from caravel.configuration.cluster_file import (
     validate_shards,
 )
 from caravel.executor.executor_settings import predict_first_request
-from caravel.file_system import sync_path
-from caravel.heap_trimming import limit_heap_fragmentation
 from caravel.protocol.errors import NodeStartError
 from caravel.protocol.resources import parse_pool_name
+from caravel.system.file_system import sync_path
+from caravel.system.heap_trimming import limit_heap_fragmentation
 from caravel.transport.addresses import are_loopback_shards
 
 # Long enough to report a wrong option. A worker may wait longer for a store that is not up yet.

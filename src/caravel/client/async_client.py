@@ -102,7 +102,7 @@ class AsyncClient:
     ) -> AsyncRun:
         from caravel.graph.dask_adapter.collections import compile_submission, has_collections
         from caravel.graph.sent_generators import record_sent_generators
-        from caravel.serialization.random_seeds import task_seeder
+        from caravel.serialization.randomness.random_seeds import task_seeder
 
         options = SubmitOptions(
             name,
@@ -166,7 +166,7 @@ class AsyncClient:
     async def _submit_graph(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
         from caravel.client.secret_check import refuse_own_secret
         from caravel.client.submission import find_keyed_run, submit_compiled_graph
-        from caravel.serialization.random_seeds import task_seeder
+        from caravel.serialization.randomness.random_seeds import task_seeder
 
         self.router.bind_event_loop()
         deadline = Deadline(options.timeout)

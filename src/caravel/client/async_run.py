@@ -17,7 +17,6 @@ from caravel.client.trust import (
     delegated_run_ids,
     require_readable_output,
 )
-from caravel.listing_caches import invalidate_listings
 from caravel.protocol.client_messages import (
     CancelRun,
     DeleteRun,
@@ -48,7 +47,8 @@ from caravel.protocol.pages import is_page_full
 from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
 from caravel.protocol.run_data_messages import FollowLogs, ListFailures, WatchOutputs
 from caravel.protocol.tasks import OutputReference
-from caravel.task_hooks import task_hooks
+from caravel.task_io.listing_caches import invalidate_listings
+from caravel.task_io.task_hooks import task_hooks
 
 if TYPE_CHECKING:
     from caravel.client.output_nodes import OutputNodes

@@ -1,7 +1,7 @@
 """Gives a failed Dask run the type of its task's exception, as Dask's users expect."""
 
 from caravel.protocol.errors import RunFailedError
-from caravel.serialization.exceptions import build_exception, read_attributes
+from caravel.serialization.pickling.exceptions import build_exception, read_attributes
 
 
 def combine_errors(error: RunFailedError, cause: BaseException | None) -> BaseException:

@@ -23,10 +23,10 @@ from caravel.graph.dask_adapter.compiler import compile_dask_graph
 from caravel.graph.dask_adapter.directories import remove_markers
 from caravel.graph.dask_adapter.partitions import PartitionTask, PersistedPartition
 from caravel.graph.metadata import load_result_shape
-from caravel.listing_caches import invalidate_listings
 from caravel.protocol import limits
 from caravel.protocol.dask_limits import RELEASE_TIMEOUT_S
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunFailedError
+from caravel.task_io.listing_caches import invalidate_listings
 
 _PERSISTED_RUN_NAME = "dask-persist"
 

@@ -10,7 +10,7 @@ from caravel.protocol.client_messages import RunResult
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.run_data_limits import MAX_STREAMED_OUTPUT_SIZE
 from caravel.protocol.tasks import OutputReference
-from caravel.serialization.class_scope import ClassScope
+from caravel.serialization.user_classes.class_scope import ClassScope
 
 OutputPath = tuple[Any, ...]
 

@@ -19,17 +19,17 @@ from caravel.protocol.output_forms import CommittedForm
 from caravel.protocol.run_data_messages import TaskDefinition
 from caravel.protocol.tasks import OutputReference
 from caravel.serialization.arguments.decoder import load_arguments
-from caravel.serialization.class_scope import ClassScope
-from caravel.serialization.classes import active_classes
-from caravel.serialization.imported_classes import resolve_run_class
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
 from caravel.serialization.outputs import SerializedOutput, reproduce_output, serialize_output
-from caravel.serialization.random_seeds import task_seeder
-from caravel.serialization.result_classes import serialize_classes
+from caravel.serialization.randomness.random_seeds import task_seeder
 from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_state.live_state import isolate_state
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.user_classes.class_scope import ClassScope
+from caravel.serialization.user_classes.classes import active_classes
+from caravel.serialization.user_classes.imported_classes import resolve_run_class
+from caravel.serialization.user_classes.result_classes import serialize_classes
 from caravel.serialization.values import deserialize_value, serialize_value
 
 

@@ -29,7 +29,7 @@ from caravel.protocol.identifiers import RunId
 from caravel.protocol.run_data_limits import MAX_REPORTED_CALL_COUNT
 from caravel.protocol.task_warnings import get_warning_class_name, parse_warnings
 from caravel.serialization.arguments.previews import preview_arguments
-from caravel.serialization.reducers import get_global_name
+from caravel.serialization.pickling.reducers import get_global_name
 
 _FRAME_WITHOUT_SOURCE = re.compile(r'^  File "(.+)", line (\d{1,9}), in .+\n(?!    )', re.MULTILINE)
 _warning_registry: dict[Any, Any] = {}  # With it, the default filter shows each warning once.

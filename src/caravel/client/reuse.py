@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from caravel.client.rerun_reasons import Call, RerunAnalysis
 from caravel.client.stored_tasks import StoredTasks
-from caravel.garbage_collection import pause_garbage_collection
 from caravel.graph.call_keys import iterate_task_calls, list_arguments
 from caravel.graph.compiler import CompiledGraph
 from caravel.protocol.client_messages import RerunReason, RunInfo, RunStatus
@@ -28,7 +27,8 @@ from caravel.protocol.run_data_messages import ImportedOutput, ReuseTable, RunIm
 from caravel.protocol.task_graph import TaskGraph
 from caravel.serialization.identity.calls import CallHasher
 from caravel.serialization.identity.differences import Difference
-from caravel.serialization.reseeding import reseeding_log
+from caravel.serialization.randomness.reseeding import reseeding_log
+from caravel.system.garbage_collection import pause_garbage_collection
 
 logger = logging.getLogger(__name__)
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
-from caravel.file_system import open_without_symlink
+from caravel.system.file_system import open_without_symlink
 
 
 @contextlib.contextmanager

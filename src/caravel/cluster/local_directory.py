@@ -27,11 +27,11 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
     save_cluster_config,
 )
-from caravel.file_system import sync_path
 from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.limits import MAX_SHARD_COUNT
 from caravel.raft.directory import remove_identity
 from caravel.raft.directory_origin import ORIGIN_FILE_NAME, find_original_directory
+from caravel.system.file_system import sync_path
 from caravel.transport.addresses import (
     are_loopback_shards,
     bind_socket,

@@ -6,7 +6,7 @@ import tempfile
 from pathlib import Path
 from typing import BinaryIO
 
-from caravel.file_system import open_without_symlink, sync_path
+from caravel.system.file_system import open_without_symlink, sync_path
 
 _AT_FDCWD = -100
 _RENAME_EXCHANGE = 2

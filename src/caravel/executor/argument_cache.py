@@ -6,11 +6,11 @@ from typing import Any, NamedTuple
 
 from caravel.protocol.executor_messages import ExecuteTask
 from caravel.serialization.arguments.decoder import Literals, ReferenceLoader
-from caravel.serialization.generators import generator_tracker
+from caravel.serialization.randomness.generators import generator_tracker
 from caravel.serialization.shared_state import shared_state
-from caravel.serialization.task_classes import scope_classes
 from caravel.serialization.task_state.live_state import active, find_constant_table
 from caravel.serialization.task_state.load_snapshot import LoadSnapshot
+from caravel.serialization.user_classes.task_classes import scope_classes
 
 _MIN_LOAD_TIME_S = 0.001
 # A first load may import modules, and an argument of few tasks is not worth a snapshot.

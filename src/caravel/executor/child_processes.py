@@ -9,7 +9,7 @@ import types
 from multiprocessing.reduction import ForkingPickler
 from typing import Any, NoReturn
 
-from caravel.serialization.reducers import get_global_name
+from caravel.serialization.pickling.reducers import get_global_name
 from caravel.serialization.values import deserialize_value, serialize_value
 
 

@@ -17,15 +17,8 @@ from caravel.executor.package_files import (
     map_package_directories,
 )
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.classes import (
-    add_copied_classes,
-    add_setup_class,
-    load_classes,
-    setup_classes,
-)
 from caravel.serialization.context.user_code import is_user_file
-from caravel.serialization.copy_policy import copy_policy
-from caravel.serialization.generators import generator_tracker
+from caravel.serialization.finalization.copy_policy import copy_policy
 from caravel.serialization.modules.locations import SCRIPT_NAMES, shipped_module_names
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import (
@@ -34,9 +27,16 @@ from caravel.serialization.modules.stored_environment import (
     StoredSetup,
     initializing_module_names,
 )
+from caravel.serialization.randomness.generators import generator_tracker
 from caravel.serialization.task_state.live_state import get_active_state
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.setup_classes import record_attributes
+from caravel.serialization.user_classes.classes import (
+    add_copied_classes,
+    add_setup_class,
+    load_classes,
+    setup_classes,
+)
 
 
 class _RefusingLoader:

@@ -7,8 +7,8 @@ from caravel.protocol.errors import SerializationError, SharedGeneratorError
 from caravel.protocol.limits import MAX_ERROR_SIZE
 from caravel.protocol.tasks import FailureKind, TaskFailure
 from caravel.serialization.context.user_code import TASK_CALLER_NAMES
-from caravel.serialization.exceptions import make_portable
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
+from caravel.serialization.pickling.exceptions import make_portable
 from caravel.serialization.task_state.live_state import active
 from caravel.serialization.values import serialize_value
 

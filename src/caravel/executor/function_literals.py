@@ -8,10 +8,10 @@ import weakref
 from collections.abc import Callable, Sequence
 
 from caravel.executor.mappings import create_memfd, replace_mapping
-from caravel.file_system import write_fully
 from caravel.protocol.executor_messages import DataSource
 from caravel.protocol.identifiers import BlobId
 from caravel.serialization.task_state.buffers import private_mappings
+from caravel.system.file_system import write_fully
 
 
 class _LiteralFile:

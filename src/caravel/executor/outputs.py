@@ -6,9 +6,9 @@ from collections.abc import Iterator, Sequence
 import xxhash
 
 from caravel.executor.mappings import AlignedMapping, has_address_space_limit
-from caravel.file_system import write_fully
 from caravel.protocol.executor_messages import FileRange
 from caravel.protocol.limits import KIB
+from caravel.system.file_system import write_fully
 
 Segments = Sequence[bytes | memoryview]
 

@@ -16,7 +16,7 @@ from caravel.serialization.modules.stored_environment import (
     PackageData,
     ShippedModule,
 )
-from caravel.serialization.output_stability import output_stability
+from caravel.serialization.task_outputs.output_stability import output_stability
 
 
 def map_package_directories(spec: EnvironmentSpec) -> dict[bytes, bytes]:

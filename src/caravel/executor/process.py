@@ -26,7 +26,6 @@ from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure, build_exposure_error
 from caravel.executor.task_requests import TaskRequests
-from caravel.listing_caches import invalidate_listings
 from caravel.protocol.errors import GraphError
 from caravel.protocol.executor_messages import (
     AllocateOutput,
@@ -51,16 +50,17 @@ from caravel.serialization.arguments.decoder import (
     load_arguments,
 )
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.class_scope import ClassScope
-from caravel.serialization.classes import release_defined_classes
 from caravel.serialization.context.torch_options import block_modes
-from caravel.serialization.generators import call_task_function
 from caravel.serialization.outputs import SerializedOutput, reproduce_output, serialize_output
-from caravel.serialization.random_seeds import task_seeder
+from caravel.serialization.randomness.generators import call_task_function
+from caravel.serialization.randomness.random_seeds import task_seeder
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.purity import PurityProof
+from caravel.serialization.user_classes.class_scope import ClassScope
+from caravel.serialization.user_classes.classes import release_defined_classes
 from caravel.serialization.values import deserialize_value
-from caravel.task_hooks import task_hooks
+from caravel.task_io.listing_caches import invalidate_listings
+from caravel.task_io.task_hooks import task_hooks
 
 # For longer tasks, a purity proof would cost more than the resets that it saves.
 _MAX_SHORT_DURATION_S = 0.001

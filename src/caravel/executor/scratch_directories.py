@@ -8,7 +8,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from caravel.staged_writes import remove_write_directory
+from caravel.task_io.staged_writes import remove_write_directory
 
 _LINK_SUFFIX = ".write"
 

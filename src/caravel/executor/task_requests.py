@@ -7,7 +7,7 @@ from os import PathLike, getpid, urandom
 from caravel.executor.channel import WorkerChannel
 from caravel.executor.scratch_directories import scratch_directories
 from caravel.protocol.executor_messages import ConfirmRun, ExecuteTask, ReleaseSlot
-from caravel.task_hooks import request_confirmation, task_hooks
+from caravel.task_io.task_hooks import request_confirmation, task_hooks
 
 
 class TaskRequests:

@@ -9,7 +9,6 @@ from typing import Any
 
 import msgspec
 
-from caravel.garbage_collection import pause_garbage_collection
 from caravel.graph.environments import build_environment
 from caravel.graph.functions import FunctionTable
 from caravel.graph.keyed import bind_keyed_graph, return_value
@@ -36,18 +35,19 @@ from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.protocol.run_metadata import RunMetadata, encode_metadata
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.classes import register_class
 from caravel.serialization.context.capture import get_extended_context, override_variables
 from caravel.serialization.context.configuration_calls import check_configuration_calls
 from caravel.serialization.context.record import ClientContext
-from caravel.serialization.literal_ids import compute_literal_id, compute_literal_ids
+from caravel.serialization.literals.literal_ids import compute_literal_id, compute_literal_ids
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import serialize_environment
-from caravel.serialization.pickler import is_class_pickled_by_value
-from caravel.serialization.result_classes import serialize_classes
+from caravel.serialization.pickling.pickler import is_class_pickled_by_value
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.constants import register_constants
 from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.user_classes.classes import register_class
+from caravel.serialization.user_classes.result_classes import serialize_classes
+from caravel.system.garbage_collection import pause_garbage_collection
 
 _CACHED_DEFINITIONS_COUNT = 16
 # Dask's key for a callable instance is its `repr` and a token.

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, Protocol, TypeVar
 
 from caravel.protocol.errors import GraphError
-from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, reduce_empty_cache
+from caravel.serialization.pickling.reducers import CACHED_FUNCTION_TYPE, reduce_empty_cache
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.live_state import (
     LiveState,

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.copy_policy import copy_policy
+from caravel.serialization.finalization.copy_policy import copy_policy
 from caravel.serialization.modules.locations import is_local_path, list_local_modules
 from caravel.serialization.modules.package_data import (
     DATA_ACCESS_NAMES,

@@ -27,8 +27,6 @@ from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.decoder import load_with_parts
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
-from caravel.serialization.canonical import ValuePickler
-from caravel.serialization.classes import describe_class_layout, get_package_name
 from caravel.serialization.identity.captured_literals import (
     hash_captured_literals,
     is_library_lock,
@@ -36,8 +34,9 @@ from caravel.serialization.identity.captured_literals import (
 )
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.open_datasets import FileIdentity, VerifyingOpener
-from caravel.serialization.pickler import is_class_pickled_by_value
-from caravel.serialization.reducers import (
+from caravel.serialization.pickling.canonical import ValuePickler
+from caravel.serialization.pickling.pickler import is_class_pickled_by_value
+from caravel.serialization.pickling.reducers import (
     CACHED_FUNCTION_TYPE,
     get_global_name,
     reduce_cell,
@@ -47,6 +46,7 @@ from caravel.serialization.task_state.class_state import get_plain_function, sel
 from caravel.serialization.task_state.live_state import client_instances
 from caravel.serialization.task_state.resources import describe_resource
 from caravel.serialization.task_state.state_reducers import find_state_reducer
+from caravel.serialization.user_classes.classes import describe_class_layout, get_package_name
 from caravel.serialization.values import deserialize_value
 
 _SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})

@@ -7,9 +7,13 @@ from typing import Any
 from caravel.graph.nodes import Binding, Node, copied_keys
 from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import OrderedGraph, build_serialization_error
-from caravel.serialization.item_generators import ItemKey, get_slice_bounds, is_storable_key
 from caravel.serialization.modules.code_paths import GlobalPath
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
+from caravel.serialization.randomness.item_generators import (
+    ItemKey,
+    get_slice_bounds,
+    is_storable_key,
+)
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.capture import FunctionCapture, intern_roots
 from caravel.serialization.task_state.constant_names import merge_constants, omit_ambiguous_names

@@ -13,11 +13,11 @@ import msgspec
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.run_metadata import decode_metadata
-from caravel.serialization.class_scope import ClassScope
-from caravel.serialization.classes import describe_class_layout, resolve_global_class
-from caravel.serialization.foreign_code import PYTHON_MINOR_VERSION, foreign_version
 from caravel.serialization.modules.code_paths import GlobalPath
+from caravel.serialization.pickling.foreign_code import PYTHON_MINOR_VERSION, foreign_version
 from caravel.serialization.task_state.constants import create_client_table
+from caravel.serialization.user_classes.class_scope import ClassScope
+from caravel.serialization.user_classes.classes import describe_class_layout, resolve_global_class
 from caravel.serialization.values import deserialize_value
 
 _Loader = Callable[[bytes], Any]
@@ -43,7 +43,9 @@ def create_run_scope(metadata: bytes) -> ClassScope:
 
 
 def _resolve_run_class(definitions: bytes, token: str) -> type | None:
-    from caravel.serialization.imported_classes import resolve_run_class  # Few results need it.
+    from caravel.serialization.user_classes.imported_classes import (
+        resolve_run_class,  # Few results need it.
+    )
 
     cls = resolve_run_class(definitions, token)
     if cls is not None and foreign_version.get():  # A token has a digest of its bytecode.

@@ -33,10 +33,14 @@ from caravel.serialization.arguments.snapshots import (
 from caravel.serialization.context.capture import capture_context, get_extended_context
 from caravel.serialization.context.library_options import local_callbacks
 from caravel.serialization.context.record import ClientContext
-from caravel.serialization.item_generators import ItemKey, encode_item_key, is_storable_key
 from caravel.serialization.modules.locations import SCRIPT_NAMES
-from caravel.serialization.pickler import Dependency
-from caravel.serialization.reducers import get_global_name, is_installed
+from caravel.serialization.pickling.pickler import Dependency
+from caravel.serialization.pickling.reducers import get_global_name, is_installed
+from caravel.serialization.randomness.item_generators import (
+    ItemKey,
+    encode_item_key,
+    is_storable_key,
+)
 from caravel.serialization.task_state.capture import FunctionCapture, RootSet, capture_function
 from caravel.serialization.task_state.live_state import excluded_threads
 from caravel.serialization.task_state.snapshot import UntrackedState

@@ -5,7 +5,6 @@ from typing import Any
 
 import msgspec
 
-from caravel.garbage_collection import pause_garbage_collection
 from caravel.graph.call_keys import compute_call_keys
 from caravel.graph.compiler import BlobTable, build_plan
 from caravel.graph.functions import FunctionTable
@@ -17,8 +16,9 @@ from caravel.protocol.plan import ReturnedGraph
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.identity.calls import CallHasher
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, serialize_environment
-from caravel.serialization.random_seeds import task_seeder
+from caravel.serialization.randomness.random_seeds import task_seeder
 from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.system.garbage_collection import pause_garbage_collection
 
 _OWN_ENVIRONMENT_ID = b"environment"
 _collect_results = task(return_value, name="collect_results")

@@ -8,11 +8,11 @@ from typing import Any, NoReturn, TypeVar
 from caravel.graph.nodes import Binding, Node, task
 from caravel.protocol.errors import GraphError
 from caravel.protocol.run_data_messages import ImportedOutput
-from caravel.serialization.classes import is_imported_class, register_class
 from caravel.serialization.task_state.capture import intern_roots
 from caravel.serialization.task_state.class_state import assign_class_tokens
 from caravel.serialization.task_state.references import Root
 from caravel.serialization.task_state.state_reducers import Call
+from caravel.serialization.user_classes.classes import is_imported_class, register_class
 
 T = TypeVar("T")
 

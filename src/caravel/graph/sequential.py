@@ -18,11 +18,10 @@ from caravel.protocol.errors import GraphError, SerializationError
 from caravel.protocol.limits import MIN_CACHED_FUNCTION_COUNT
 from caravel.protocol.plan import build_task_seed
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
-from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.context.torch_options import suspend_inference_mode
-from caravel.serialization.generators import call_task_function
 from caravel.serialization.modules.setup_registry import setups
-from caravel.serialization.random_seeds import task_seeder
+from caravel.serialization.randomness.generators import call_task_function
+from caravel.serialization.randomness.random_seeds import task_seeder
 from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.constants import ConstantTable
@@ -33,6 +32,7 @@ from caravel.serialization.task_state.live_state import (
 )
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.user_classes.class_scope import ClassScope
 from caravel.serialization.values import deserialize_value
 
 R = TypeVar("R")

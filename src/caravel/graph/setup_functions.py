@@ -10,7 +10,6 @@ from caravel.graph.signatures import check_signature
 from caravel.graph.traversal import build_serialization_error
 from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.classes import describe_class_layout, register_class
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.import_graph import list_import_closure
@@ -25,7 +24,7 @@ from caravel.serialization.modules.locations import (
 from caravel.serialization.modules.setup_registry import get_members, setups
 from caravel.serialization.modules.sources import get_source
 from caravel.serialization.modules.stored_environment import GlobalName, StoredSetup
-from caravel.serialization.pickler import is_class_pickled_by_value
+from caravel.serialization.pickling.pickler import is_class_pickled_by_value
 from caravel.serialization.resource_types.table import is_stateful_type
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.collector import StateCollector
@@ -34,6 +33,7 @@ from caravel.serialization.task_state.references import Root
 from caravel.serialization.task_state.resource_search import find_pickling_error
 from caravel.serialization.task_state.setup_classes import list_changed_names, record_attributes
 from caravel.serialization.task_state.setup_values import SetupValueMonitor, iterate_resources
+from caravel.serialization.user_classes.classes import describe_class_layout, register_class
 
 F = TypeVar("F", bound=Callable[[], object])
 

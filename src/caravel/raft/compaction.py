@@ -8,7 +8,6 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 
-from caravel.file_system import require_free_space
 from caravel.protocol.errors import CorruptStateError
 from caravel.protocol.limits import (
     MAX_RAFT_LOG_BYTES,
@@ -38,6 +37,7 @@ from caravel.raft.snapshots import (
 from caravel.raft.state_machine import StateMachine
 from caravel.raft.storage import RaftStorage
 from caravel.raft.wire import SnapshotAcknowledgement
+from caravel.system.file_system import require_free_space
 from caravel.transport.connection import CONNECT_ERRORS, Connection
 
 logger = logging.getLogger(__name__)

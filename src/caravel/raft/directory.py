@@ -11,10 +11,10 @@ from pathlib import Path
 from random import SystemRandom
 from urllib.parse import quote
 
-from caravel.file_system import sync_path, write_fully
 from caravel.protocol.errors import ConfigurationError
 from caravel.raft.storage import RaftStorage, initialize_wal
 from caravel.raft.wal import WriteAheadLog
+from caravel.system.file_system import sync_path, write_fully
 
 MARKER_DIRECTORY = Path("/dev/shm")
 

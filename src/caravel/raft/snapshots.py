@@ -8,9 +8,9 @@ from pathlib import Path
 import msgspec
 from xxhash import xxh3_64
 
-from caravel.file_system import sync_path
 from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
 from caravel.protocol.limits import RAFT_SNAPSHOT_CHUNK_SIZE
+from caravel.system.file_system import sync_path
 
 # Maps relative paths to checksums. Exported files are not listed, since loading may move them.
 MANIFEST_NAME = "raft-manifest.v1.json"

@@ -10,7 +10,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from caravel.serialization.classes import get_package_name
+from caravel.serialization.user_classes.classes import get_package_name
 
 _GEOMETRY_CLASS_NAMES = (
     *("Point", "LineString", "LinearRing", "Polygon"),

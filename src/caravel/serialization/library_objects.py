@@ -10,10 +10,10 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.classes import get_package_name
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
-from caravel.serialization.optional_attributes import is_picklable
-from caravel.serialization.pickler import PICKLE_PROTOCOL
+from caravel.serialization.pickling.optional_attributes import is_picklable
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
+from caravel.serialization.user_classes.classes import get_package_name
 
 # The 8-byte fields of SciPy's `ckdtreenode` are split_dim, children, split, start_idx, end_idx,
 # the pointers less and greater, and the indices from which a load recomputes those pointers.

@@ -12,15 +12,19 @@ from caravel.protocol.limits import KIB, MIB
 from caravel.protocol.output_forms import CommittedForm, Remainder
 from caravel.serialization import values
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE
-from caravel.serialization.output_pickler import OutputPickler
-from caravel.serialization.output_stability import output_stability
-from caravel.serialization.pickler import PICKLE_PROTOCOL
-from caravel.serialization.remainders import RemainderContent, decode_remainder, encode_remainder
+from caravel.serialization.pickling.columns import MIN_OUT_OF_BAND_SIZE
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
+from caravel.serialization.task_outputs.output_pickler import OutputPickler
+from caravel.serialization.task_outputs.output_stability import output_stability
+from caravel.serialization.task_outputs.remainders import (
+    RemainderContent,
+    decode_remainder,
+    encode_remainder,
+)
 from caravel.serialization.values import Segments, build_segments, compute_segments_digest
 
 if TYPE_CHECKING:
-    from caravel.serialization.output_buffers import OutputBuffers
+    from caravel.serialization.task_outputs.output_buffers import OutputBuffers
 
 # Before compression, a remainder has at most an eighth of its output, within these limits.
 _MIN_CONTENT_SIZE_LIMIT = 32 * KIB
@@ -89,7 +93,7 @@ class SerializedOutput:
 
     def _get_buffers(self) -> "OutputBuffers | None":
         if self._buffers is None and self._pickler is not None and "numpy" in sys.modules:
-            from caravel.serialization.output_buffers import OutputBuffers
+            from caravel.serialization.task_outputs.output_buffers import OutputBuffers
 
             self._buffers = OutputBuffers(self._pickler)
         return self._buffers

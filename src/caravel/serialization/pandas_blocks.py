@@ -4,7 +4,7 @@ import copy
 import sys
 from typing import Any
 
-from caravel.serialization.pickler import PICKLE_PROTOCOL
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
 from caravel.serialization.task_state.buffers import is_array
 
 _MANAGER_CLASS_NAMES = "BlockManager", "SingleBlockManager"

@@ -10,7 +10,6 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.errors import GraphError
-from caravel.serialization.classes import get_package_name
 from caravel.serialization.open_datasets import (
     VerifyingOpener,
     find_dataset_file,
@@ -18,6 +17,7 @@ from caravel.serialization.open_datasets import (
     is_dataset,
     make_absolute,
 )
+from caravel.serialization.user_classes.classes import get_package_name
 
 _is_accessible = os.access  # Before `WorkingDirectory` wraps it: an unused store is no error.
 _PATH_TYPES = str, os.PathLike

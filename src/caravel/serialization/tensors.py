@@ -17,9 +17,14 @@ from typing import Any
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.classes import has_base_class
 from caravel.serialization.library_objects import _view_storage, load_storage
-from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
+from caravel.serialization.pickling.pickler import (
+    PICKLE_PROTOCOL,
+    CodePickler,
+    CodeReferences,
+    Dependency,
+)
+from caravel.serialization.user_classes.classes import has_base_class
 
 _TENSOR_CLASSES = frozenset({("torch", "Tensor")})
 _STORAGE_CLASSES = frozenset({("torch", "TypedStorage"), ("torch", "UntypedStorage")})

@@ -21,15 +21,19 @@ import xxhash
 
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import KIB
-from caravel.serialization.canonical import ValuePickler
-from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE, NUMBER_TYPES, SharedContainerError
-from caravel.serialization.container_views import load_and_release_items
-from caravel.serialization.generators import mark_shared_generators
-from caravel.serialization.nan_objects import is_named_nan
-from caravel.serialization.output_links import OutputLinker
-from caravel.serialization.output_pickler import OutputPickler
-from caravel.serialization.output_stability import output_stability
-from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences
+from caravel.serialization.pickling.canonical import ValuePickler
+from caravel.serialization.pickling.columns import (
+    MIN_OUT_OF_BAND_SIZE,
+    NUMBER_TYPES,
+    SharedContainerError,
+)
+from caravel.serialization.pickling.container_views import load_and_release_items
+from caravel.serialization.pickling.nan_objects import is_named_nan
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL, CodeReferences
+from caravel.serialization.randomness.generators import mark_shared_generators
+from caravel.serialization.task_outputs.output_links import OutputLinker
+from caravel.serialization.task_outputs.output_pickler import OutputPickler
+from caravel.serialization.task_outputs.output_stability import output_stability
 from caravel.serialization.task_state.live_state import find_constant_table
 
 Segments = list[bytes | memoryview]
@@ -109,7 +113,7 @@ def _create_linker() -> OutputLinker | None:
 
 @functools.cache
 def _import_array_pickler() -> Any:
-    from caravel.serialization.plain_arrays import pickle_plain_array  # It imports NumPy.
+    from caravel.serialization.memory.plain_arrays import pickle_plain_array  # It imports NumPy.
 
     return pickle_plain_array
 

@@ -4,12 +4,12 @@ import asyncio
 import os
 from pathlib import Path
 
-from caravel.file_system import find_unlinked_file
 from caravel.protocol.errors import NotLeaderError
 from caravel.raft.snapshots import MANIFEST_NAME
 from caravel.store.replica import Replica
 from caravel.store.snapshot_files import STATE_FILE_NAME
 from caravel.store_client.probe import probe_replica
+from caravel.system.file_system import find_unlinked_file
 from caravel.transport.connection import CONNECT_ERRORS
 from caravel.transport.credentials import Credentials
 

@@ -12,7 +12,6 @@ from pathlib import Path
 import uvloop
 
 from caravel.configuration.cluster_file import ClusterConfig
-from caravel.heap_trimming import limit_heap_fragmentation, trim_heap_periodically
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import KIB
 from caravel.store.blobs.process.parent import BlobProcess
@@ -20,6 +19,7 @@ from caravel.store.endpoints import ReplicaEndpoints
 from caravel.store.loopback_marker import check_loopback_marker, record_loopback_marker
 from caravel.store.replica import Replica
 from caravel.store.snapshot_files import HISTORY_FILE_NAME
+from caravel.system.heap_trimming import limit_heap_fragmentation, trim_heap_periodically
 from caravel.transport.listener import Listener
 from caravel.transport.tls import verify_node_certificate
 

@@ -6,11 +6,11 @@ from pathlib import Path
 
 import msgspec
 
-from caravel.file_system import require_free_space
 from caravel.protocol.versions import remove_format_version
 from caravel.store.history.run_history import RunHistory
 from caravel.store.sqlite_space import compute_reserve_size
 from caravel.store.state import ShardSnapshot
+from caravel.system.file_system import require_free_space
 
 SNAPSHOT_FORMAT_VERSION = 1
 STATE_FILE_NAME = "state.msgpack"

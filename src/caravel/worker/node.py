@@ -13,7 +13,6 @@ import uvloop
 
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.configuration.worker_settings import WorkerSettings
-from caravel.heap_trimming import trim_heap_periodically
 from caravel.protocol.content_messages import ContentLocation
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
@@ -33,6 +32,7 @@ from caravel.protocol.worker_messages import (
     StoreToWorker,
 )
 from caravel.store_client.blobs.client import BlobClient
+from caravel.system.heap_trimming import trim_heap_periodically
 from caravel.transport.addresses import join_address
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics

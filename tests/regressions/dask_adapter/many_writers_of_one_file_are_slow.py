@@ -21,7 +21,7 @@ MAX_CONFIRMATION_COUNT = 3 * TASK_COUNT
 @caravel.task
 def write_progress(index):
     """Return the number of requests to the store."""
-    hooks = sys.modules["caravel.task_hooks"].task_hooks
+    hooks = sys.modules["caravel.task_io.task_hooks"].task_hooks
     with (
         mock.patch.object(hooks, "confirm_run", wraps=hooks.confirm_run) as confirm_run,
         caravel.write_atomically(f"progress-{index if IS_CONTROL else 0}") as path,

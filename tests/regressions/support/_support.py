@@ -30,7 +30,7 @@ def exit_with_verdict(expected, got, is_correct=...):
 
 def use_deletion_guard():
     """Submit runs as 0.5.0 did, which guards a finalizer instead of refusing it."""
-    from caravel.serialization.copy_policy import copy_policy
+    from caravel.serialization.finalization.copy_policy import copy_policy
 
     copy_policy.is_refusing = False
 

@@ -11,7 +11,7 @@ import re
 import struct
 
 from caravel.executor.mappings import create_memfd, mprotect, replace_mapping
-from caravel.file_system import write_fully
+from caravel.system.file_system import write_fully
 
 _MODIFIED_MAPPING = re.compile(
     rb"^(\w+)-(\w+) r([w-])-p \S+ \S+ \d+ +(/.*\.so\b.*)\n(?:[A-Z].*\n)*?Anonymous: +[1-9]", re.M

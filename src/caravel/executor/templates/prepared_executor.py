@@ -15,7 +15,7 @@ from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import get_secret_exposure
 from caravel.executor.templates.unseeded_generators import unseeded_generators
 from caravel.executor.thread_pools import reset_thread_pools
-from caravel.serialization.random_seeds import task_seeder
+from caravel.serialization.randomness.random_seeds import task_seeder
 
 _ANCILLARY_SIZE = socket.CMSG_SPACE(64)
 

@@ -22,7 +22,7 @@ from caravel.protocol.executor_messages import ExecuteTask, encode_task
 from caravel.protocol.limits import KIB
 from caravel.serialization.arguments.decoder import DIRECT_FORMAT
 from caravel.serialization.context.library_options import default_options
-from caravel.serialization.random_seeds import task_seeder
+from caravel.serialization.randomness.random_seeds import task_seeder
 from caravel.serialization.values import serialize_value
 
 _REPETITION_COUNT = 16

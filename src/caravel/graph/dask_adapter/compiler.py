@@ -11,7 +11,6 @@ from dask._task_spec import Alias, DataNode, convert_legacy_graph
 from dask.base import get_annotations
 from dask.utils import key_split
 
-from caravel.garbage_collection import pause_garbage_collection
 from caravel.graph.compiler import CompiledGraph, compile_outputs
 from caravel.graph.dask_adapter.annotations import AnnotatedGraph, convert_annotations
 from caravel.graph.dask_adapter.barriers import add_marker_barriers, has_other_user_calls
@@ -42,6 +41,7 @@ from caravel.graph.traversal import check_task_count
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.serialization.arguments.pickler import SharedValue
+from caravel.system.garbage_collection import pause_garbage_collection
 
 
 @dataclasses.dataclass(frozen=True, slots=True)

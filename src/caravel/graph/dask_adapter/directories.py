@@ -9,7 +9,7 @@ import os
 import secrets
 from collections.abc import Iterable
 
-from caravel.graph.dask_adapter.stored_names import keep_stored_module
+from caravel.protocol.stored_names import keep_stored_names
 
 
 class DirectoryMarkers:
@@ -61,6 +61,4 @@ def remove_markers(marker_paths: Iterable[str]) -> None:
             os.unlink(path)
 
 
-keep_stored_module(
-    "caravel.graph.dask_directories", require_marker, remove_marker, select_first, remove_markers
-)
+keep_stored_names(__name__)

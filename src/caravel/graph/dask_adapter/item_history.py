@@ -17,15 +17,19 @@ from collections.abc import Collection, Hashable
 from typing import Any, NamedTuple
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.classes import get_package_name
-from caravel.serialization.copy_policy import copy_policy
-from caravel.serialization.instances import create_object, has_plain_instances, set_raw_attributes
+from caravel.serialization.finalization.copy_policy import copy_policy
+from caravel.serialization.pickling.instances import (
+    create_object,
+    has_plain_instances,
+    set_raw_attributes,
+)
 from caravel.serialization.task_state.buffers import (
     MIN_TRACKED_SIZE,
     ArrayMonitor,
     get_array_monitor,
 )
 from caravel.serialization.task_state.state_reducers import collect_attributes
+from caravel.serialization.user_classes.classes import get_package_name
 
 SCALAR_TYPES = frozenset({bool, bytes, float, int, str, type(None)})
 _CONTAINER_TYPES = frozenset({list, dict, set, collections.deque})

@@ -18,10 +18,10 @@ from caravel.graph.dask_adapter.item_history import (
     is_record_class,
 )
 from caravel.protocol.identifiers import compute_digest
-from caravel.serialization.classes import get_package_name
 from caravel.serialization.task_state.buffers import MIN_TRACKED_SIZE, is_array
 from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.state_reducers import collect_attributes
+from caravel.serialization.user_classes.classes import get_package_name
 
 # Comparing a larger container at each of its yields would take quadratic time.
 _MAX_RECOMPARED_LENGTH = 256

@@ -14,8 +14,8 @@ from caravel.graph.dask_adapter.item_history import (
     is_record_class,
 )
 from caravel.graph.dask_adapter.item_monitor import ItemMonitor
-from caravel.serialization.copy_policy import copy_policy
-from caravel.serialization.instances import set_raw_attributes
+from caravel.serialization.finalization.copy_policy import copy_policy
+from caravel.serialization.pickling.instances import set_raw_attributes
 from caravel.serialization.task_state.state_reducers import collect_attributes
 
 _LAZY_ITERATOR_MODULES = ("builtins", "itertools", "cytoolz.itertoolz", "_csv")

@@ -12,7 +12,7 @@ import sys
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from caravel.graph.dask_adapter.stored_names import keep_stored_module
+from caravel.protocol.stored_names import keep_stored_names
 
 _NETWORK_PROTOCOLS = frozenset(
     {"s3", "s3a", "gs", "gcs", "abfs", "abfss", "az", "adl", "oci", "oss", "tos", "hf", "lakefs"}
@@ -117,4 +117,4 @@ def locate_array(array: Any) -> Location | None:
     return locations[id(array)][0]
 
 
-keep_stored_module("caravel.graph.dask_locations", Location)
+keep_stored_names(__name__)

@@ -13,7 +13,7 @@ from caravel.graph.dask_adapter.locations import (
     locate_path,
 )
 from caravel.graph.dask_adapter.partitions import PersistedPartition, remove_xarray_graphs
-from caravel.serialization.canonical import NUMBER_TYPES
+from caravel.serialization.pickling.canonical import NUMBER_TYPES
 from caravel.serialization.storage_objects import is_file_replaced
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value

@@ -16,10 +16,10 @@ import posixpath
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from caravel.birth_times import read_birth_time
+from caravel.graph.dask_adapter.birth_times import read_birth_time
 from caravel.graph.dask_adapter.locations import Location, is_instance, locate_array
 from caravel.graph.dask_adapter.zarr import list_chunk_indices
-from caravel.listing_caches import invalidate_listings
+from caravel.task_io.listing_caches import invalidate_listings
 
 _REQUEST_BATCH_SIZE = 64
 

@@ -12,10 +12,10 @@ from collections.abc import Callable, Iterator, MutableMapping
 from pathlib import Path
 from typing import Any
 
-from caravel import staged_writes
 from caravel.graph.dask_adapter.locations import is_instance, is_zarr_array, locate_store
 from caravel.graph.dask_adapter.zarr import is_partial_write
-from caravel.task_hooks import task_hooks
+from caravel.task_io import staged_writes
+from caravel.task_io.task_hooks import task_hooks
 
 _MAX_ATTEMPT_COUNT = 10_000
 

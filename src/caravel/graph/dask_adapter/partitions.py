@@ -7,9 +7,9 @@ from typing import Any, Protocol, Self
 
 from dask._task_spec import Task
 
-from caravel.graph.dask_adapter.stored_names import keep_stored_module
 from caravel.graph.nodes import Node
 from caravel.protocol.identifiers import RunId
+from caravel.protocol.stored_names import keep_stored_names
 from caravel.serialization.values import deserialize_value
 
 _XARRAY_FINALIZER_NAMES = frozenset({"Dataset._dask_postcompute", "Variable._dask_finalize"})
@@ -73,4 +73,4 @@ def remove_xarray_graphs(operand: Any) -> Any:
     return getattr(template, operand.__name__)
 
 
-keep_stored_module("caravel.graph.dask_partitions", PartitionTask)
+keep_stored_names(__name__)

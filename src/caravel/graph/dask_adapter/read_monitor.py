@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from caravel.graph.dask_adapter.locations import Location, locate_local_path, locate_store
-from caravel.graph.dask_adapter.stored_names import keep_stored_module
 from caravel.protocol.identifiers import RunId
-from caravel.task_hooks import task_hooks
+from caravel.protocol.stored_names import keep_stored_names
+from caravel.task_io.task_hooks import task_hooks
 
 
 class WrittenLocations(NamedTuple):
@@ -108,4 +108,4 @@ def load_chunk(chunk: Any) -> Any:
     return chunk if is_array else importlib.import_module("numpy").asanyarray(chunk)
 
 
-keep_stored_module("caravel.graph.dask_read_monitor", WrittenLocations, load_chunk)
+keep_stored_names(__name__)

@@ -14,7 +14,6 @@ from caravel.graph.dask_adapter.iterators import materialize_iterators
 from caravel.graph.dask_adapter.locations import is_zarr_array, locate_array
 from caravel.graph.dask_adapter.partial_writes import store_zarr_chunk
 from caravel.graph.dask_adapter.read_monitor import WrittenLocations, monitor_reads
-from caravel.graph.dask_adapter.stored_names import keep_stored_module
 from caravel.graph.dask_adapter.zarr import (
     check_zarr_write,
     is_process_local_lock,
@@ -28,12 +27,13 @@ from caravel.protocol.dask_limits import (
 )
 from caravel.protocol.errors import GraphError, GraphTooLargeError
 from caravel.protocol.limits import MAX_INLINE_BLOB_SIZE, MAX_TASK_COUNT
+from caravel.protocol.stored_names import keep_stored_names
 from caravel.protocol.task_warnings import TaskWarning, get_warning_class_name
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.values import deserialize_value, serialize_value
-from caravel.task_hooks import task_hooks
+from caravel.task_io.task_hooks import task_hooks
 
 if TYPE_CHECKING:
     from caravel.graph.options import TaskOptions
@@ -247,11 +247,4 @@ def _build_in_memory_target_error(target: object) -> GraphError:
     )
 
 
-keep_stored_module(
-    "caravel.graph.dask_runtime",
-    ProcessLocalTargetError,
-    run_steps,
-    resume_steps,
-    require_output_directory,
-    store_chunk,
-)
+keep_stored_names(__name__)

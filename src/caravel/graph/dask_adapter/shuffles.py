@@ -20,9 +20,9 @@ from toolz.itertoolz import getter  # type: ignore[import-untyped,unused-ignore]
 
 from caravel.graph.dask_adapter.editing import GraphEditor, flatten_keys
 from caravel.graph.dask_adapter.operands import OperandClassifier, OperandKind, get_qualified_name
-from caravel.graph.dask_adapter.stored_names import keep_stored_module
 from caravel.protocol.dask_limits import MAX_SHUFFLE_BRANCH_COUNT
-from caravel.serialization.reducers import is_installed
+from caravel.protocol.stored_names import keep_stored_names
+from caravel.serialization.pickling.reducers import is_installed
 
 _IDENTITY_HASH: Any = object.__hash__
 _WRITER_BUFFER_INDEX = 3  # Among the arguments of both kinds of writer.
@@ -200,11 +200,4 @@ def _add_stages(
         _add_stages(editor, merge_keys, selection, output_keys, branch_count)
 
 
-keep_stored_module(
-    "caravel.graph.dask_shuffles",
-    ShuffleBuffer,
-    compute_routing_key,
-    fill_buffer,
-    fill_bag_buffer,
-    merge_buffers,
-)
+keep_stored_names(__name__)

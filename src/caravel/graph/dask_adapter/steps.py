@@ -26,7 +26,7 @@ from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node
 from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.pickler import SharedValue
-from caravel.serialization.canonical import NUMBER_TYPES
+from caravel.serialization.pickling.canonical import NUMBER_TYPES
 
 # Values of other types are usually the same objects in all tasks of a layer.
 _UNSHARED_TYPES = NUMBER_TYPES | {str, bytes, tuple, list, dict, slice, SharedValue, Node}

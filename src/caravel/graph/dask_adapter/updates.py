@@ -31,10 +31,10 @@ from caravel.graph.dask_adapter.locations import (
 )
 from caravel.graph.dask_adapter.operands import OperandClassifier, OperandKind, find_file_write
 from caravel.graph.dask_adapter.read_monitor import WrittenLocations, load_chunk
-from caravel.serialization.canonical import NUMBER_TYPES
-from caravel.serialization.classes import get_package_name
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
+from caravel.serialization.pickling.canonical import NUMBER_TYPES
+from caravel.serialization.user_classes.classes import get_package_name
 
 _MAX_SEARCHED_OBJECT_COUNT = 2000  # For each operand.
 _MAX_PATH_LENGTH = 4096

@@ -6,8 +6,8 @@ from collections.abc import Hashable, Iterable
 from typing import Any
 
 from caravel.graph.dask_adapter.locations import Location, is_zarr_array, locate_array
-from caravel.graph.dask_adapter.stored_names import keep_stored_module
 from caravel.protocol.errors import GraphError
+from caravel.protocol.stored_names import keep_stored_names
 
 _PROCESS_LOCAL_LOCK_NAMES = frozenset({"SerializableLock", "CombinedLock", "lock", "RLock"})
 _ANY_REGION = "any"
@@ -139,4 +139,4 @@ def _build_shared_chunk_error(target: Any) -> GraphError:
     )
 
 
-keep_stored_module("caravel.graph.dask_zarr", check_zarr_writes)
+keep_stored_names(__name__)

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from caravel.serialization.arguments.pickler import SharedValue
-from caravel.serialization.array_memory import (
+from caravel.serialization.memory.array_memory import (
     build_read_only_view,
     build_view,
     describe_view,

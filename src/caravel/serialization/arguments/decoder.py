@@ -22,7 +22,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from caravel.protocol.errors import IncompatibleVersionError
-from caravel.serialization.container_views import load_and_release_items
+from caravel.serialization.pickling.container_views import load_and_release_items
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.global_paths import resolve_path

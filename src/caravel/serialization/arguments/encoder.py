@@ -19,9 +19,9 @@ from caravel.serialization.arguments.literals import BlobRange, LiteralTable
 from caravel.serialization.arguments.pickler import ArgumentPickler
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
-from caravel.serialization.canonical import NUMBER_TYPES
-from caravel.serialization.large_bytes import join_buffers
-from caravel.serialization.pickler import PICKLE_PROTOCOL, Dependency
+from caravel.serialization.literals.large_bytes import join_buffers
+from caravel.serialization.pickling.canonical import NUMBER_TYPES
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL, Dependency
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.state_reducers import Call
 from caravel.serialization.values import serialize_value

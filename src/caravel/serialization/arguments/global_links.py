@@ -15,8 +15,8 @@ from caravel.serialization.arguments.pickler import (
 from caravel.serialization.arguments.shared_objects import Objects
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, find_part_snapshot
 from caravel.serialization.modules.setup_registry import get_members
-from caravel.serialization.mutability import is_mutable
-from caravel.serialization.pickler import Dependency
+from caravel.serialization.pickling.mutability import is_mutable
+from caravel.serialization.pickling.pickler import Dependency
 from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.global_paths import ObjectPath, resolve_global_object

@@ -139,7 +139,7 @@ def _add_buffer_owners(copies: _Copies) -> None:
     """An array stays a view of a `bytearray` only if one pickle has both."""
     for key, (value, argument, groups) in copies.items():
         if type(argument) is ArgumentSnapshot and argument.arrays:
-            from caravel.serialization.buffer_views import find_buffer_owner
+            from caravel.serialization.memory.buffer_views import find_buffer_owner
 
             owners = map(find_buffer_owner, _dereference(argument.arrays))
             owner_group = {id(item): item for item in owners if item is not None}
@@ -157,7 +157,7 @@ def _add_tensor_storages(copies: _Copies) -> None:
     ]
     for key, (value, argument, groups) in snapshots.items():
         if argument.arrays:
-            from caravel.serialization.buffer_views import find_inner_storages
+            from caravel.serialization.memory.buffer_views import find_inner_storages
 
             inner_storages = find_inner_storages(storages, _dereference(argument.arrays))
             copies[key] = value, argument, (*groups, {id(item): item for item in inner_storages})
@@ -243,7 +243,7 @@ def _link_state(
             if instances and not instances.keys().isdisjoint(instance_indices.keys()):
                 argument = replacements[key] = snapshot_argument(value, instance_indices)
             if argument.arrays:
-                from caravel.serialization.array_memory import list_plain_arrays
+                from caravel.serialization.memory.array_memory import list_plain_arrays
 
                 arrays[key] = list_plain_arrays(_dereference(argument.arrays))
             if argument.has_buffers:

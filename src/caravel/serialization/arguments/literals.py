@@ -7,7 +7,7 @@ from caravel.protocol.limits import (
     MAX_INLINE_LITERAL_SIZE,
     MAX_PACKED_LITERAL_SIZE,
 )
-from caravel.serialization.literal_ids import compute_literal_key
+from caravel.serialization.literals.literal_ids import compute_literal_key
 from caravel.serialization.values import BUFFER_ALIGNMENT
 
 

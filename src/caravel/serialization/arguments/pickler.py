@@ -11,24 +11,29 @@ from collections.abc import Collection
 from typing import Any
 
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
-from caravel.serialization.canonical import NUMBER_TYPES
-from caravel.serialization.classes import has_base_class, is_frozen_dataclass
-from caravel.serialization.columns import Reduction
-from caravel.serialization.container_views import (
+from caravel.serialization.library_objects import find_stable_reducer
+from caravel.serialization.pandas_blocks import BlockSeparator, uses_copy_on_write
+from caravel.serialization.pickling.canonical import NUMBER_TYPES
+from caravel.serialization.pickling.columns import Reduction
+from caravel.serialization.pickling.container_views import (
     PARTIAL_VIEW_TYPES,
     find_dict_owners,
     reduce_dict_view,
 )
-from caravel.serialization.library_objects import find_stable_reducer
-from caravel.serialization.nan_objects import NanTable
-from caravel.serialization.pandas_blocks import BlockSeparator, uses_copy_on_write
-from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
-from caravel.serialization.reducers import get_global_name
-from caravel.serialization.set_layout import SetReducer, has_pickle_order
+from caravel.serialization.pickling.nan_objects import NanTable
+from caravel.serialization.pickling.pickler import (
+    PICKLE_PROTOCOL,
+    CodePickler,
+    CodeReferences,
+    Dependency,
+)
+from caravel.serialization.pickling.reducers import get_global_name
+from caravel.serialization.pickling.set_layout import SetReducer, has_pickle_order
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.state_reducers import Call
 from caravel.serialization.tensors import ArgumentTensorReducer, HookFilter, is_torch_type
+from caravel.serialization.user_classes.classes import has_base_class, is_frozen_dataclass
 
 MIN_SHARED_COLLECTION_LENGTH = 128
 _COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
@@ -104,7 +109,7 @@ class ArgumentPickler(CodePickler):
         self.fixed_storage_ids, self._storages = list(map(id, self._storages.values())), {}
         if len(arrays) < 2 and not (overrides or buffers):
             return data, parts
-        from caravel.serialization.array_memory import AliasTable
+        from caravel.serialization.memory.array_memory import AliasTable
 
         array_overrides: Any = [item for item in overrides if is_array(item[0]) and item[1]]
         self._aliases = AliasTable(arrays, pandas_objects, array_overrides, SharedValue, buffers)
@@ -175,7 +180,7 @@ class ArgumentPickler(CodePickler):
                 return reducer(value)
         if not (self._aliases and is_array(value)):
             return super().reducer_override(value)
-        from caravel.serialization.arrays import reduce_masked_array
+        from caravel.serialization.memory.arrays import reduce_masked_array
 
         return self._aliases.find_reduction(value) or reduce_masked_array(value)
 

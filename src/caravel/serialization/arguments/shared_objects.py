@@ -7,10 +7,10 @@ import operator
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
-from caravel.serialization.classes import has_base_class, is_frozen_dataclass
-from caravel.serialization.mutability import is_mutable
+from caravel.serialization.pickling.mutability import is_mutable
 from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.references import is_plain_user_class
+from caravel.serialization.user_classes.classes import has_base_class, is_frozen_dataclass
 
 Objects = dict[int, object]
 """Objects by their `id`."""

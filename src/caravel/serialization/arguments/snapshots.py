@@ -17,11 +17,11 @@ from caravel.serialization.arguments.shared_objects import (
     find_nan_paths,
     find_shared_objects,
 )
-from caravel.serialization.canonical import SCALAR_TYPES
-from caravel.serialization.container_views import retry_with_detached_views
 from caravel.serialization.context.capture import register_shipped_code
-from caravel.serialization.pickler import Dependency
-from caravel.serialization.repeated_literals import join_segments
+from caravel.serialization.literals.repeated_literals import join_segments
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
+from caravel.serialization.pickling.container_views import retry_with_detached_views
+from caravel.serialization.pickling.pickler import Dependency
 from caravel.serialization.task_state.capture import FunctionCapture, RootSet, intern_roots
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.global_paths import ObjectPath
@@ -248,7 +248,7 @@ def _serialize_whole_value(value: object, references: ReferenceCollector) -> Arg
 
 
 def _refuse_writable_map(array: Any) -> None:
-    from caravel.serialization.array_memory import is_writable_map
+    from caravel.serialization.memory.array_memory import is_writable_map
 
     if array.flags.writeable and is_writable_map(array):
         raise SerializationError(

@@ -7,8 +7,8 @@ import numpy as np
 
 from caravel.serialization.arguments.aliases import collect_owner_ids, reduce_global_view
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot
-from caravel.serialization.buffer_views import find_buffer_owner
-from caravel.serialization.memory_guards import (
+from caravel.serialization.memory.buffer_views import find_buffer_owner
+from caravel.serialization.memory.memory_guards import (
     Region,
     RegionTable,
     get_view,

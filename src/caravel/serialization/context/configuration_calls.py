@@ -16,7 +16,6 @@ from typing import Any, NamedTuple
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.context.distributions import list_required_packages
 from caravel.serialization.context.imported_modules import IMPORT_STATEMENT
 from caravel.serialization.context.listed_calls import is_listed_call
@@ -30,6 +29,7 @@ from caravel.serialization.modules.locations import (
     get_namespace,
 )
 from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
 
 _CONFIGURATION_NAME = re.compile(r"(?i:config|option|register|enable)|(?<![a-zA-Z])set_")
 # A call whose result is used is a query or a constructor, unless it has such a name.

@@ -12,7 +12,7 @@ from typing import Any
 
 from caravel.serialization.context.user_code import is_user_file, iterate_frames
 from caravel.serialization.modules.locations import get_namespace, get_registered_name
-from caravel.serialization.thread_frames import get_thread_frames
+from caravel.serialization.task_state.thread_frames import get_thread_frames
 
 _PROMPT_NAMES = "<stdin", "<console", "<python-input"
 _EXECUTING_NAMES = frozenset({"exec", "run_path"})

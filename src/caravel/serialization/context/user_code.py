@@ -14,7 +14,7 @@ _CARAVEL_DIRECTORY = os.path.dirname(os.path.dirname(os.path.dirname(__file__)))
 _SCRIPTS_DIRECTORY = os.path.join(sys.prefix, "bin", "")
 # These call a task's function, which can be `os.getenv` itself.
 TASK_CALLER_NAMES = frozenset(
-    {"caravel.executor.process", "caravel.serialization.generators"}
+    {"caravel.executor.process", "caravel.serialization.randomness.generators"}
     | {"caravel.serialization.shared_state", "caravel.serialization.task_state.resources"}
 )
 

@@ -15,7 +15,6 @@ import warnings
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from caravel.garbage_collection import pause_garbage_collection
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.context.code_outlines import build_outline
 from caravel.serialization.context.executed_code import (
@@ -27,6 +26,7 @@ from caravel.serialization.context.executed_code import (
 )
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.modules.locations import SCRIPT_NAMES, get_namespace, list_local_modules
+from caravel.system.garbage_collection import pause_garbage_collection
 
 _COMMAND_OPTION = re.compile(r"-[bBdEiIOPqRsSuvx]*c")  # It may follow options without a value.
 _EXECUTING_CALL = re.compile(r"\b(exec|run_path|run_(line|cell)_magic)\s*\(")

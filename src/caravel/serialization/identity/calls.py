@@ -13,7 +13,6 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import MAX_PACKED_LITERAL_SIZE
 from caravel.serialization.arguments.decoder import INDIRECT_FORMAT, Location
 from caravel.serialization.arguments.previews import load_without_code
-from caravel.serialization.columns import MARSHAL_VERSION
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.identity.pickles import PickleHasher
 from caravel.serialization.modules.stored_environment import (
@@ -22,6 +21,7 @@ from caravel.serialization.modules.stored_environment import (
     StoredSetup,
     decode_environment,
 )
+from caravel.serialization.pickling.columns import MARSHAL_VERSION
 from caravel.serialization.task_state.stored_function import StoredFunction, decode_function
 
 _VARIABLE_ACCESS_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})

@@ -7,7 +7,6 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from caravel.serialization.classes import get_package_name, resolve_class
 from caravel.serialization.identity.function_parts import (
     PickleNode,
     get_function_name,
@@ -16,6 +15,7 @@ from caravel.serialization.identity.function_parts import (
 from caravel.serialization.identity.pickles import PickleHasher
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.stored_function import decode_function
+from caravel.serialization.user_classes.classes import get_package_name, resolve_class
 
 # Their locks have no state but a random token.
 _LOCK_PACKAGE_NAMES = frozenset({"dask", "distributed", "rioxarray", "xarray"})

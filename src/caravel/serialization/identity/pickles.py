@@ -12,8 +12,8 @@ import re
 import types
 from collections.abc import Iterable
 
-from caravel.serialization.columns import MARSHAL_VERSION
-from caravel.serialization.reducers import _create_code
+from caravel.serialization.pickling.columns import MARSHAL_VERSION
+from caravel.serialization.pickling.reducers import _create_code
 from caravel.serialization.restricted.loader import load_restricted_value
 from caravel.serialization.values import split_value
 

@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 import numpy as np
 
-from caravel.serialization.array_memory import (
+from caravel.serialization.memory.array_memory import (
     Array,
     build_map_copy,
     build_read_only_view,
@@ -18,7 +18,7 @@ from caravel.serialization.array_memory import (
     is_writable_map,
     may_overlap,
 )
-from caravel.serialization.arrays import build_array, build_masked_array, build_scalar
+from caravel.serialization.memory.arrays import build_array, build_masked_array, build_scalar
 from caravel.serialization.task_state.buffers import group_by_owner
 
 _X87_MANTISSA_BITS = 63

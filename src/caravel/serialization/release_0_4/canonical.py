@@ -13,21 +13,16 @@ from typing import Any
 
 import xxhash
 
-from caravel.serialization import canonical
-from caravel.serialization.classes import (
-    TASK_TOKEN_SUFFIX,
-    loaded_class_digests,
-    loaded_class_tokens,
-)
-from caravel.serialization.columns import (
+from caravel.serialization.pickling import canonical
+from caravel.serialization.pickling.columns import (
     MARSHAL_VERSION,
     NUMBER_TYPES,
     Reduction,
     SharedContainerError,
     load_dict_items,
 )
-from caravel.serialization.generators import SHARED_GENERATOR_KEY, _create_generator
-from caravel.serialization.pickler import PICKLE_PROTOCOL
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
+from caravel.serialization.randomness.generators import SHARED_GENERATOR_KEY, _create_generator
 from caravel.serialization.release_0_4.columns import (
     MIN_COLUMN_LENGTH,
     MIN_OUT_OF_BAND_SIZE,
@@ -37,6 +32,11 @@ from caravel.serialization.release_0_4.library_objects import find_stable_reduce
 from caravel.serialization.release_0_4.pickler import CodePickler
 from caravel.serialization.release_0_4.set_order import SetSorter, sort_large_set
 from caravel.serialization.shared_state import shared_state
+from caravel.serialization.user_classes.classes import (
+    TASK_TOKEN_SUFFIX,
+    loaded_class_digests,
+    loaded_class_tokens,
+)
 
 _UNCHANGED_TYPES = NUMBER_TYPES | {list, dict, type}
 _SMALL_IMMUTABLE_TYPES = frozenset(

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 from caravel.protocol.limits import KIB
-from caravel.serialization.columns import (
+from caravel.serialization.pickling.columns import (
     MARSHAL_VERSION,
     NUMBER_TYPES,
     Reduction,
@@ -22,7 +22,7 @@ from caravel.serialization.columns import (
     load_rows,
     load_scalars,
 )
-from caravel.serialization.pickler import PICKLE_PROTOCOL
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
 
 MIN_COLUMN_LENGTH = 64
 MIN_OUT_OF_BAND_SIZE = 4 * KIB

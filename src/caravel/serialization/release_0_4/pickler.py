@@ -12,21 +12,14 @@ from typing import Any
 
 import cloudpickle
 
-from caravel.serialization.annotations import (
+from caravel.serialization.modules.locations import SCRIPT_NAMES
+from caravel.serialization.pickling.annotations import (
     create_type_alias,
     evaluate_annotations,
     set_alias_value,
 )
-from caravel.serialization.classes import (
-    HEAP_TYPE_FLAG,
-    get_copied_class_token,
-    get_task_class_token,
-    resolve_class,
-    resolve_global_class,
-)
-from caravel.serialization.modules.locations import SCRIPT_NAMES
-from caravel.serialization.pickler import PICKLE_PROTOCOL
-from caravel.serialization.reducers import (
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
+from caravel.serialization.pickling.reducers import (
     CACHED_FUNCTION_TYPE,
     SINGLE_DISPATCH_CODE,
     _create_cached_function,
@@ -35,8 +28,15 @@ from caravel.serialization.reducers import (
     _set_enum_state,
 )
 from caravel.serialization.release_0_4.library_objects import STORAGE_REDUCERS
-from caravel.serialization.task_classes import fill_task_class, load_task_class
 from caravel.serialization.task_state.sentinels import loaded_sentinels, reduce_loaded_sentinel
+from caravel.serialization.user_classes.classes import (
+    HEAP_TYPE_FLAG,
+    get_copied_class_token,
+    get_task_class_token,
+    resolve_class,
+    resolve_global_class,
+)
+from caravel.serialization.user_classes.task_classes import fill_task_class, load_task_class
 
 # By type name, the objects of which each process has its own. `from random import random` and
 # `scipy.stats.norm` hold a global generator, and every copy of it would draw the same numbers.

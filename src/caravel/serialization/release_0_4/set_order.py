@@ -13,7 +13,7 @@ from typing import Any, cast
 import xxhash
 
 from caravel.protocol.identifiers import compute_digest
-from caravel.serialization.columns import MARSHAL_VERSION
+from caravel.serialization.pickling.columns import MARSHAL_VERSION
 from caravel.serialization.release_0_4.pickler import CodePickler
 
 _SORTABLE_TYPES = ({str}, {int}, {bytes})

@@ -3,8 +3,8 @@
 import functools
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.classes import get_package_name
 from caravel.serialization.resource_types import clients, databases, files, sqlite
+from caravel.serialization.user_classes.classes import get_package_name
 
 RESOURCE_TYPES = (
     sqlite.RESOURCE_TYPES | databases.RESOURCE_TYPES | clients.RESOURCE_TYPES | files.RESOURCE_TYPES

@@ -15,8 +15,9 @@ import zoneinfo
 from collections.abc import Callable
 from typing import Any
 
-from caravel.serialization.columns import load_dict_items
-from caravel.serialization.instances import create_object, fill_object, set_raw_attributes
+from caravel.protocol.stored_names import DEFINING_MODULES
+from caravel.serialization.pickling.columns import load_dict_items
+from caravel.serialization.pickling.instances import create_object, fill_object, set_raw_attributes
 from caravel.serialization.restricted.placeholders import (
     GuardedGlobal,
     get_global_value,
@@ -106,9 +107,7 @@ _IMPORTED_NAMES = {
         "numpy.rec",
         "scipy.sparse",
     ),
-    *(f"caravel.serialization.{x}" for x in ("array_memory", "arrays", "buffer_views")),
     *(f"PIL.{name}ImagePlugin" for name in _IMAGE_FORMATS),
-    "caravel.serialization.exceptions",
     "zarr.codecs",
 }
 _MARSHAL_HEADER = struct.Struct("<cI")
@@ -305,6 +304,8 @@ _PLACEHOLDER_GUARDS: dict[str, Callable[..., Any]] = {
     "numpy._mareconstruct": _guard_numpy_call("start_masked_array"),
     "numpy._reconstruct": _guard_numpy_call("start_array"),
 }
+_OWN_NAMES = {key.removeprefix("caravel.") for key in (*_GUARDS, *_PLACEHOLDER_GUARDS)}
+_OWN_NAMES.update(_DATA_NAMES["caravel"].split())
 # Only guards can use these.
 _ARGUMENT_CLASS_NAMES = {
     *("numpy.MaskedArray", "numpy.matrix", "numpy.ndarray", "numpy.recarray", "zoneinfo.ZoneInfo"),
@@ -324,6 +325,8 @@ def resolve_global(module_name: str, name: str) -> Any:
     for imported_name in _IMPORTED_NAMES:
         if f"{module_name}.".startswith(f"{imported_name}."):
             importlib.import_module(imported_name)
+    if name in _OWN_NAMES and (defining_name := DEFINING_MODULES.get(module_name, {}).get(name)):
+        importlib.import_module(defining_name)
     value = find_imported_global(module_name, name)
     if type(value).__name__ == _CONSTANT_TYPE_NAMES.get(package_name):
         return value

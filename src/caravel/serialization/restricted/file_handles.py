@@ -9,7 +9,6 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
-from caravel.serialization.classes import get_package_name
 from caravel.serialization.restricted.loader import (
     RestrictedUnpickler,
     build_handlers,
@@ -20,6 +19,7 @@ from caravel.serialization.restricted.placeholders import (
     RestrictedValueError,
     refuse_value,
 )
+from caravel.serialization.user_classes.classes import get_package_name
 
 # By package, the attribute that has a handle. It is None in a value that came from no file.
 _HANDLE_NAMES = {"xarray": "_close", "rioxarray": "_manager"}

@@ -7,10 +7,10 @@ import sys
 import typing
 from typing import Any
 
-from caravel.serialization.class_structures import find_local_class
-from caravel.serialization.instances import PICKLING_METHOD_NAMES
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
+from caravel.serialization.pickling.instances import PICKLING_METHOD_NAMES
 from caravel.serialization.restricted.placeholders import GuardedGlobal
+from caravel.serialization.user_classes.class_structures import find_local_class
 
 # Each of these could act on another user's data, during a load or at the release of an instance.
 _HOOK_NAMES = PICKLING_METHOD_NAMES | {"__call__", "__del__", "__new__"}

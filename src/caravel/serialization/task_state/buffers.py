@@ -11,7 +11,7 @@ from typing import Any
 
 from caravel.protocol.identifiers import BlobId, compute_digest
 from caravel.protocol.limits import KIB
-from caravel.serialization.literal_ids import compute_literal_id
+from caravel.serialization.literals.literal_ids import compute_literal_id
 from caravel.serialization.task_state.write_tracking import (
     ProtectedRange,
     is_anonymous_range,

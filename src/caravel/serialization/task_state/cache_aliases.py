@@ -8,7 +8,7 @@ import operator
 import types
 from typing import Any
 
-from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
 from caravel.serialization.task_state.buffers import find_memory_owner, is_array
 from caravel.serialization.task_state.data_snapshot import DataSnapshot
 from caravel.serialization.task_state.global_paths import GlobalPaths, ObjectPath, follow_path

@@ -13,14 +13,14 @@ from typing import TYPE_CHECKING, Any
 
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MAX_PACKED_LITERAL_SIZE
-from caravel.serialization.columns import NUMBER_TYPES
-from caravel.serialization.container_views import retry_with_detached_views
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.modules.locations import get_registered_name
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import GlobalName
 from caravel.serialization.modules.task_imports import import_task_modules
-from caravel.serialization.nan_objects import has_nan
+from caravel.serialization.pickling.columns import NUMBER_TYPES
+from caravel.serialization.pickling.container_views import retry_with_detached_views
+from caravel.serialization.pickling.nan_objects import has_nan
 from caravel.serialization.resource_types.base import is_user_callback
 from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer, group_by_owner
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
@@ -47,7 +47,7 @@ from caravel.serialization.task_state.stored_function import (
 from caravel.serialization.values import BUFFER_ALIGNMENT
 
 if TYPE_CHECKING:
-    from caravel.serialization.memory_guards import RegionTable
+    from caravel.serialization.memory.memory_guards import RegionTable
 
 _PICKLING_HOOK_NAMES = frozenset(
     {"__getstate__", "__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__"}
@@ -125,7 +125,7 @@ class FunctionCapture:
         """The keys of `arrays_by_owner` whose memory no pandas object of the state uses."""
         if not (self._pandas_objects and self.arrays_by_owner):
             return set(self.arrays_by_owner)
-        from caravel.serialization.array_memory import list_pandas_arrays
+        from caravel.serialization.memory.array_memory import list_pandas_arrays
 
         pandas_arrays = list_pandas_arrays(self._pandas_objects)
         return self.arrays_by_owner.keys() - group_by_owner(pandas_arrays).keys()
@@ -292,7 +292,7 @@ class FunctionCapture:
     def _list_guarded_regions(self) -> list[tuple[int, int]]:
         if not (self.buffers and self._arrays):
             return []
-        from caravel.serialization.memory_guards import is_writable
+        from caravel.serialization.memory.memory_guards import is_writable
 
         regions = itertools.chain(*self.array_regions.find_overlaps(self.buffer_regions))
         indices = self.memory_indices
@@ -364,7 +364,7 @@ class FunctionCapture:
 
 
 def _build_region_table(values: Iterable[object]) -> "RegionTable":
-    from caravel.serialization.memory_guards import RegionTable  # It imports NumPy.
+    from caravel.serialization.memory.memory_guards import RegionTable  # It imports NumPy.
 
     return RegionTable(values)
 

@@ -3,10 +3,10 @@
 import enum
 from typing import Any
 
-from caravel.serialization.classes import has_base_class
-from caravel.serialization.pickler import reduce_class_definition
+from caravel.serialization.pickling.pickler import reduce_class_definition
 from caravel.serialization.task_state import class_state
 from caravel.serialization.task_state.resource_search import find_pickling_error
+from caravel.serialization.user_classes.classes import has_base_class
 
 
 def describe_class_error(cls: type, user_attributes: dict[str, Any]) -> str | None:

@@ -14,7 +14,21 @@ import typing
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.classes import (
+from caravel.serialization.modules.locations import (
+    USER_KINDS,
+    ModuleKind,
+    get_module_kind,
+    get_registered_name,
+)
+from caravel.serialization.pickling.reducers import CACHED_FUNCTION_TYPE
+from caravel.serialization.task_state.live_state import (
+    ABSENT,
+    get_active_state,
+    get_class_namespace,
+    remove_other_names,
+    resolve_namespace,
+)
+from caravel.serialization.user_classes.classes import (
     active_classes,
     copy_class,
     describe_class_layout,
@@ -24,20 +38,6 @@ from caravel.serialization.classes import (
     is_copied_class,
     is_native_class,
     setup_classes,
-)
-from caravel.serialization.modules.locations import (
-    USER_KINDS,
-    ModuleKind,
-    get_module_kind,
-    get_registered_name,
-)
-from caravel.serialization.reducers import CACHED_FUNCTION_TYPE
-from caravel.serialization.task_state.live_state import (
-    ABSENT,
-    get_active_state,
-    get_class_namespace,
-    remove_other_names,
-    resolve_namespace,
 )
 
 _NATIVE_DESCRIPTOR_TYPES = types.MemberDescriptorType, types.GetSetDescriptorType

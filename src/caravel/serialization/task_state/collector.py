@@ -15,15 +15,10 @@ from typing import Any
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.identifiers import compute_digest
-from caravel.serialization.annotations import TYPE_PARAMETER_CLASSES, reduce_type_parameter
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.class_structures import record_class_structure
-from caravel.serialization.classes import copy_class, describe_class_layout, register_class
 from caravel.serialization.context import library_options
 from caravel.serialization.context.accessors import list_accessors
 from caravel.serialization.context.library_options import local_callbacks
-from caravel.serialization.function_values import sent_functions
-from caravel.serialization.generators import compute_generator_key
 from caravel.serialization.library_objects import set_attributes
 from caravel.serialization.modules.code_paths import GlobalPath, scan_function
 from caravel.serialization.modules.locations import (
@@ -35,8 +30,13 @@ from caravel.serialization.modules.locations import (
 )
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.sources import get_source
-from caravel.serialization.pickler import is_class_pickled_by_value, reduce_class_definition
-from caravel.serialization.reducers import (
+from caravel.serialization.pickling.annotations import TYPE_PARAMETER_CLASSES, reduce_type_parameter
+from caravel.serialization.pickling.function_values import sent_functions
+from caravel.serialization.pickling.pickler import (
+    is_class_pickled_by_value,
+    reduce_class_definition,
+)
+from caravel.serialization.pickling.reducers import (
     CACHED_FUNCTION_TYPE,
     SINGLE_DISPATCH_CODE,
     collect_cache_attributes,
@@ -44,6 +44,7 @@ from caravel.serialization.reducers import (
     reduce_empty_cache,
     reduce_single_dispatch,
 )
+from caravel.serialization.randomness.generators import compute_generator_key
 from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.class_refusals import describe_class_error, is_msgspec_struct
 from caravel.serialization.task_state.constant_names import ConstantSet, name_constants
@@ -84,6 +85,12 @@ from caravel.serialization.task_state.state_reducers import (
     list_cache_entries,
     reduce_function,
     reduce_instance,
+)
+from caravel.serialization.user_classes.class_structures import record_class_structure
+from caravel.serialization.user_classes.classes import (
+    copy_class,
+    describe_class_layout,
+    register_class,
 )
 
 

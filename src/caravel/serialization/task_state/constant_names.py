@@ -9,9 +9,9 @@ from typing import Any
 from caravel.protocol.code_limits import MAX_CONSTANT_COUNT
 from caravel.protocol.identifiers import compute_digest
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.canonical import SCALAR_TYPES
-from caravel.serialization.instances import has_plain_instances
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
+from caravel.serialization.pickling.instances import has_plain_instances
 from caravel.serialization.task_state.live_state import find_constant_table, resolve_namespace
 from caravel.serialization.task_state.state_reducers import collect_attributes
 

@@ -10,9 +10,9 @@ import weakref
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from caravel.serialization.content_digests import ContentDigester, compute_function_digest
-from caravel.serialization.finalizers import guard_copy
-from caravel.serialization.instances import set_raw_attributes
+from caravel.serialization.finalization.finalizers import guard_copy
+from caravel.serialization.pickling.content_digests import ContentDigester, compute_function_digest
+from caravel.serialization.pickling.instances import set_raw_attributes
 from caravel.serialization.task_state.live_state import find_constant_table, get_active_state
 
 # By the digest of a graph's functions, a name in that graph, and `id`.

@@ -8,10 +8,9 @@ import types
 from collections.abc import Collection, Iterable
 from typing import Any
 
-from caravel.serialization.canonical import SCALAR_TYPES
-from caravel.serialization.classes import has_base_class
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
-from caravel.serialization.reducers import CACHED_FUNCTION_TYPE
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
+from caravel.serialization.pickling.reducers import CACHED_FUNCTION_TYPE
 from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.class_state import is_user_function
 from caravel.serialization.task_state.references import is_plain_class
@@ -23,6 +22,7 @@ from caravel.serialization.task_state.snapshot import (
     list_slots,
     read_slot,
 )
+from caravel.serialization.user_classes.classes import has_base_class
 
 _CONTAINER_TYPES = frozenset(
     {dict, list, set, tuple, frozenset, bytearray, functools.partial, staticmethod, classmethod}

@@ -5,8 +5,12 @@ import itertools
 from collections.abc import Collection
 from typing import Any
 
-from caravel.serialization.classes import active_classes, get_class_token, is_copied_class
 from caravel.serialization.task_state.live_state import Owner, get_active_state, get_class_namespace
+from caravel.serialization.user_classes.classes import (
+    active_classes,
+    get_class_token,
+    is_copied_class,
+)
 
 
 def set_name_order(owner: Owner, names: list[str]) -> None:

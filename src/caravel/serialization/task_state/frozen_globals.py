@@ -10,9 +10,9 @@ import weakref
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
 from caravel.serialization.values import compute_segments_digest, serialize_value
 
 NUMBA_CLASS_NAMES = frozenset({"CPUDispatcher", "DUFunc", "GUFunc"})

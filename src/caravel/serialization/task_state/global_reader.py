@@ -13,9 +13,6 @@ import typing
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from caravel.serialization.annotations import get_annotations
-from caravel.serialization.canonical import SCALAR_TYPES
-from caravel.serialization.columns import Reduction
 from caravel.serialization.modules.code_paths import (
     ALL_ITEMS,
     ANY_ITEM,
@@ -38,7 +35,10 @@ from caravel.serialization.modules.locations import (
 )
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.sources import ModuleSource, get_source
-from caravel.serialization.reducers import get_global_name, is_installed
+from caravel.serialization.pickling.annotations import get_annotations
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
+from caravel.serialization.pickling.columns import Reduction
+from caravel.serialization.pickling.reducers import get_global_name, is_installed
 from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.definition_order import set_name_order
 from caravel.serialization.task_state.installed_objects import (

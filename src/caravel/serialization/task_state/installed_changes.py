@@ -13,7 +13,6 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.context.executed_code import (
     count_executed_code,
     list_executed_code,
@@ -45,7 +44,12 @@ from caravel.serialization.modules.locations import (
     get_namespace,
     get_registered_name,
 )
-from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, assigned_wrappers, get_global_name
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
+from caravel.serialization.pickling.reducers import (
+    CACHED_FUNCTION_TYPE,
+    assigned_wrappers,
+    get_global_name,
+)
 from caravel.serialization.task_state.argument_changes import collect_argument_changes
 from caravel.serialization.task_state.class_state import get_plain_function, is_user_function
 from caravel.serialization.task_state.installed_objects import (

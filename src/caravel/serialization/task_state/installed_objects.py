@@ -14,8 +14,8 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from caravel.serialization.columns import Reduction
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind, get_namespace
+from caravel.serialization.pickling.columns import Reduction
 from caravel.serialization.task_state.live_state import get_active_state
 from caravel.serialization.task_state.plugin_items import (
     ClientPackage,

@@ -9,10 +9,9 @@ from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
 from caravel.serialization.arguments.shared_objects import find_nan_paths
-from caravel.serialization.canonical import NUMBER_TYPES, ValuePickler
 from caravel.serialization.modules.setup_registry import setups
-from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler
-from caravel.serialization.process_constants import normalize_schema_reference
+from caravel.serialization.pickling.canonical import NUMBER_TYPES, ValuePickler
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL, CodePickler
 from caravel.serialization.task_state.buffers import (
     copy_buffer,
     is_array,
@@ -26,13 +25,14 @@ from caravel.serialization.task_state.sentinels import collect_nan_names
 from caravel.serialization.task_state.snapshot import StateSnapshot, get_instance_dict
 from caravel.serialization.task_state.state_reducers import Assignment, Call, find_state_reducer
 from caravel.serialization.tensors import HookFilter, TensorReducer
+from caravel.serialization.user_classes.process_constants import normalize_schema_reference
 from caravel.serialization.values import deserialize_value, serialize_value
 
 _MIN_LENGTH = 1024
 _COLLECTION_TYPES = frozenset({dict, list, set})
 _DEFINITION_TYPES = frozenset({type, types.FunctionType, types.CellType, types.CodeType})
 _UNREPLACED_TYPES = NUMBER_TYPES | _DEFINITION_TYPES | {Assignment, Call}
-_CONSTRUCTOR_PACKAGE_NAMES = frozenset({"caravel.serialization", "cloudpickle", __package__})
+_CONSTRUCTOR_MODULE_PREFIXES = "caravel.serialization.", "cloudpickle."
 
 
 class CollectionCopy:
@@ -63,8 +63,8 @@ _copies = weakref.WeakValueDictionary[int, CollectionCopy]()
 
 def _is_constructor(function: types.FunctionType) -> bool:
     """Return whether `function` is one of those that reductions call, which pickle by name."""
-    package_name = function.__globals__.get("__package__")
-    return package_name in _CONSTRUCTOR_PACKAGE_NAMES and function.__closure__ is None
+    module_name = str(function.__globals__.get("__name__"))
+    return module_name.startswith(_CONSTRUCTOR_MODULE_PREFIXES) and function.__closure__ is None
 
 
 def _get_custom_state(value: Any) -> object:

@@ -14,7 +14,6 @@ import types
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
-from caravel.serialization.classes import get_package_name, is_copied_class
 from caravel.serialization.modules.locations import (
     USER_KINDS,
     get_module_kind,
@@ -23,6 +22,7 @@ from caravel.serialization.modules.locations import (
 )
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.task_state.other_threads import list_other_threads
+from caravel.serialization.user_classes.classes import get_package_name, is_copied_class
 
 # Python and frameworks add these names to a class on first use.
 _LAZY_NAME = re.compile(

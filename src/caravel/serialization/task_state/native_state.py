@@ -10,15 +10,15 @@ from typing import Any
 import cloudpickle
 
 from caravel.protocol.identifiers import compute_digest
-from caravel.serialization.classes import has_base_class
-from caravel.serialization.columns import Reduction
-from caravel.serialization.pickler import PICKLE_PROTOCOL
+from caravel.serialization.pickling.columns import Reduction
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
 from caravel.serialization.task_state.buffers import (
     MIN_TRACKED_SIZE,
     ArrayMonitor,
     get_array_monitor,
 )
 from caravel.serialization.tensors import TensorReducer, is_torch_type
+from caravel.serialization.user_classes.classes import has_base_class
 
 _VIEW_BASE_CLASSES = frozenset(
     {("pyarrow", name) for name in ("Array", "ChunkedArray", "_Tabular", "Buffer", "Tensor")}

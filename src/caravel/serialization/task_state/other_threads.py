@@ -2,7 +2,7 @@
 
 import threading
 
-from caravel.serialization.thread_frames import get_thread_frames
+from caravel.serialization.task_state.thread_frames import get_thread_frames
 
 _OWN_NAME_PREFIX = "caravel-"
 

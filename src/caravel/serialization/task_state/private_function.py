@@ -7,16 +7,15 @@ import sys
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
-from caravel.serialization.classes import list_copied_classes
-from caravel.serialization.generators import (
+from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.pickling.reducers import cached_function_hook
+from caravel.serialization.randomness.generators import (
     add_shared_generators,
     call_and_check_generators,
     find_user_generators,
     generator_tracker,
 )
-from caravel.serialization.modules.setup_registry import setups
-from caravel.serialization.output_stability import output_stability
-from caravel.serialization.reducers import cached_function_hook
+from caravel.serialization.task_outputs.output_stability import output_stability
 from caravel.serialization.task_state.cache_aliases import LoadedObjects, Successors
 from caravel.serialization.task_state.constants import ConstantTable
 from caravel.serialization.task_state.data_snapshot import DataSnapshot
@@ -31,6 +30,7 @@ from caravel.serialization.task_state.resources import guard_resources
 from caravel.serialization.task_state.shared_caches import GeneratorSearch, SharedCache
 from caravel.serialization.task_state.snapshot import Lookup, StateSnapshot
 from caravel.serialization.task_state.stored_function import decode_function
+from caravel.serialization.user_classes.classes import list_copied_classes
 from caravel.serialization.values import deserialize_value, load_pickle, serialize_value
 
 LiteralLoader = Callable[[Sequence[int]], list[memoryview]]
@@ -97,7 +97,9 @@ class PrivateFunction:
             generator_tracker.run_generators = self._generators
             generator_tracker.item_keys = self._stored.item_keys
             if regions := self._stored.guarded_regions:
-                from caravel.serialization.memory_guards import guard_regions  # It imports NumPy.
+                from caravel.serialization.memory.memory_guards import (
+                    guard_regions,  # It imports NumPy.
+                )
 
                 guard_regions(
                     None, *[(self._state.instances[key], index) for key, index in regions]

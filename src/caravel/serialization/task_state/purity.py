@@ -12,7 +12,7 @@ import types
 from collections.abc import Iterable
 from typing import Any
 
-from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.snapshot import Comparison
 

@@ -12,9 +12,6 @@ import typing
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.classes import is_native_class, register_class
-from caravel.serialization.generators import compute_generator_key, is_generator, reduce_generator
-from caravel.serialization.instances import reduce_without_hooks
 from caravel.serialization.modules.code_paths import GlobalPath, scan_function
 from caravel.serialization.modules.locations import (
     USER_KINDS,
@@ -23,17 +20,22 @@ from caravel.serialization.modules.locations import (
     get_namespace,
     get_registered_name,
 )
-from caravel.serialization.pickler import (
+from caravel.serialization.pickling.instances import reduce_without_hooks
+from caravel.serialization.pickling.pickler import (
     PICKLE_PROTOCOL,
     is_class_pickled_by_value,
     reduce_class_reference,
 )
-from caravel.serialization.process_constants import normalize_code
-from caravel.serialization.reducers import (
+from caravel.serialization.pickling.reducers import (
     get_global_name,
     is_installed,
     is_process_singleton,
     reduce_cell,
+)
+from caravel.serialization.randomness.generators import (
+    compute_generator_key,
+    is_generator,
+    reduce_generator,
 )
 from caravel.serialization.task_state.live_state import (
     resolve_global,
@@ -53,6 +55,8 @@ from caravel.serialization.task_state.state_reducers import (
     reduce_instance,
     reduce_slots,
 )
+from caravel.serialization.user_classes.classes import is_native_class, register_class
+from caravel.serialization.user_classes.process_constants import normalize_code
 from caravel.serialization.values import deserialize_value, serialize_value
 
 Root = GlobalPath | type | str

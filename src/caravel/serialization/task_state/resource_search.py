@@ -11,8 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.errors import GraphError
-from caravel.serialization.canonical import SCALAR_TYPES
-from caravel.serialization.finalizers import has_refused_finalizer
+from caravel.serialization.finalization.finalizers import has_refused_finalizer
 from caravel.serialization.modules.locations import (
     USER_KINDS,
     ModuleKind,
@@ -20,8 +19,9 @@ from caravel.serialization.modules.locations import (
     get_namespace,
 )
 from caravel.serialization.modules.setup_registry import setups
-from caravel.serialization.pickler import CodePickler, Dependency
-from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_installed
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
+from caravel.serialization.pickling.pickler import CodePickler, Dependency
+from caravel.serialization.pickling.reducers import CACHED_FUNCTION_TYPE, is_installed
 from caravel.serialization.resource_types.table import (
     RESOURCE_TYPES,
     find_type_name,

@@ -12,8 +12,8 @@ from typing import Any
 
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.option_table import FIGURE_MODULE_NAME, cached_figures
-from caravel.serialization.generators import find_user_generators
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
+from caravel.serialization.randomness.generators import find_user_generators
 from caravel.serialization.task_state.cache_aliases import (
     AliasReplacer,
     MissingSuccessorError,

@@ -16,13 +16,6 @@ import types
 from collections.abc import Callable, Collection, Iterable, Sized
 from typing import Any
 
-from caravel.serialization.canonical import SCALAR_TYPES
-from caravel.serialization.classes import (
-    get_package_name,
-    has_base_class,
-    is_copied_class,
-    is_native_class,
-)
 from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.locations import (
     USER_KINDS,
@@ -30,13 +23,18 @@ from caravel.serialization.modules.locations import (
     get_namespace,
     get_registered_name,
 )
-from caravel.serialization.native_callables import (
+from caravel.serialization.pickling.canonical import SCALAR_TYPES
+from caravel.serialization.pickling.native_callables import (
     NATIVE_CALLABLE_REDUCERS,
     is_native_callable,
     list_wrapped_objects,
 )
-from caravel.serialization.pickler import Dependency
-from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_installed, is_process_singleton
+from caravel.serialization.pickling.pickler import Dependency
+from caravel.serialization.pickling.reducers import (
+    CACHED_FUNCTION_TYPE,
+    is_installed,
+    is_process_singleton,
+)
 from caravel.serialization.task_state.buffers import find_memory_owner, get_array_monitor, is_array
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.native_state import PickleMonitor
@@ -46,6 +44,12 @@ from caravel.serialization.tensors import (
     is_tensor_type,
     list_hook_tables,
     read_autograd_state,
+)
+from caravel.serialization.user_classes.classes import (
+    get_package_name,
+    has_base_class,
+    is_copied_class,
+    is_native_class,
 )
 
 _SKIPPED_TYPES = SCALAR_TYPES | {

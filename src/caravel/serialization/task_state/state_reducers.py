@@ -18,11 +18,11 @@ import types
 from collections.abc import Callable
 from typing import Any
 
-from caravel.serialization.annotations import get_annotations, set_annotations
-from caravel.serialization.classes import get_package_name
-from caravel.serialization.container_views import reduce_dict_view
-from caravel.serialization.finalizers import guard_copy, require_copyable
+from caravel.serialization.finalization.finalizers import guard_copy, require_copyable
+from caravel.serialization.pickling.annotations import get_annotations, set_annotations
+from caravel.serialization.pickling.container_views import reduce_dict_view
 from caravel.serialization.task_state.live_state import assign_global, get_active_state
+from caravel.serialization.user_classes.classes import get_package_name
 
 _PICKLING_METHOD_NAMES = (
     *("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"),

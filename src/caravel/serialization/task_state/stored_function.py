@@ -4,7 +4,7 @@ import msgspec
 
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.structs import Record
-from caravel.serialization.item_generators import ItemKey
+from caravel.serialization.randomness.item_generators import ItemKey
 
 # Releases before 0.3.0 stored a serialized value, whose first byte is a small number.
 _HEADER = b"F\x01"

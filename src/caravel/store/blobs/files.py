@@ -11,7 +11,6 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from caravel.configuration.private_files import write_private_file
-from caravel.file_system import sync_path, write_fully
 from caravel.protocol.blob_messages import Chunk, DiskSpace
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.protocol.identifiers import BlobId, get_blob_namespace
@@ -24,6 +23,7 @@ from caravel.store.blobs.storage import (
 )
 from caravel.store.blobs.watcher import IN_DELETE, IN_MOVED_TO, ChangeWatcher
 from caravel.store_client.blobs.verification import BlobVerifier
+from caravel.system.file_system import sync_path, write_fully
 
 # A WAL sync queues behind the device's writes, so at most this much of a blob is among them.
 _MAX_WRITEBACK_SIZE = 4 * MIB

@@ -9,7 +9,6 @@ import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from caravel.file_system import sync_path
 from caravel.protocol.identifiers import BlobId
 from caravel.store.blobs.storage import get_partition_name, is_valid_blob_id
 from caravel.store.sqlite_checks import (
@@ -25,6 +24,7 @@ from caravel.store.sqlite_space import (
     suppress_full_disk_error,
     truncate_wal,
 )
+from caravel.system.file_system import sync_path
 
 logger = logging.getLogger(__name__)
 

@@ -17,7 +17,6 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
-from caravel.file_system import sync_path
 from caravel.protocol.blob_pins import PinId, resolve_blob_id
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, CorruptStateError
@@ -33,6 +32,7 @@ from caravel.store.history.search import matches_search
 from caravel.store.history.timed_thread import TimedThread
 from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error, is_io_error
 from caravel.store.sqlite_space import has_room, is_full_disk_error, shrink_file
+from caravel.system.file_system import sync_path
 
 logger = logging.getLogger(__name__)
 

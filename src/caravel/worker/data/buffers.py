@@ -4,7 +4,7 @@ import mmap
 import os
 from collections.abc import Callable
 
-from caravel.file_system import open_without_symlink
+from caravel.system.file_system import open_without_symlink
 
 
 class Buffer:

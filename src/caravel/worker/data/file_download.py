@@ -3,9 +3,9 @@
 import asyncio
 import functools
 
-from caravel.file_system import open_without_symlink, write_fully
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import MIB
+from caravel.system.file_system import open_without_symlink, write_fully
 from caravel.worker.data.download import Download
 from caravel.worker.data.memory_manager import MemoryManager
 from caravel.worker.data.objects import ObjectKey

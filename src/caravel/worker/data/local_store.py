@@ -6,9 +6,9 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from caravel.file_system import write_fully
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.system.file_system import write_fully
 from caravel.worker.data.arena import Arena
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.clock import LoopClock

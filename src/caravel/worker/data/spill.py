@@ -13,9 +13,9 @@ from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import TypeVar
 
-from caravel.file_system import open_without_symlink, write_fully
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import SPILL_DISK_RESERVE_SIZE
+from caravel.system.file_system import open_without_symlink, write_fully
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.disk_threads import DiskThreads

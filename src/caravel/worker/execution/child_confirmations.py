@@ -7,7 +7,7 @@ import socket
 from collections.abc import Callable
 
 from caravel.executor.templates.sockets import get_peer_pid, open_listener
-from caravel.task_hooks import build_confirmation_address
+from caravel.task_io.task_hooks import build_confirmation_address
 
 
 class ChildConfirmations:

@@ -6,13 +6,13 @@ from pathlib import Path
 from typing import Any
 
 from caravel.configuration.cluster_file import ClusterConfig
-from caravel.heap_trimming import trim_heap_periodically
 from caravel.protocol.errors import CaravelError, IncompatibleVersionError
 from caravel.raft.background import BackgroundTasks
 from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.blobs.process import messages
 from caravel.store.blobs.process.remote_host import RemoteHost
 from caravel.store.blobs.service import BlobService
+from caravel.system.heap_trimming import trim_heap_periodically
 from caravel.transport.connection import Connection
 from caravel.transport.listener import Listener
 from caravel.transport.socket_passing import SocketReceiver, wrap_socket

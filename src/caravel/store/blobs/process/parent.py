@@ -12,7 +12,6 @@ from pathlib import Path
 import uvloop
 
 from caravel.configuration.cluster_file import ClusterConfig
-from caravel.heap_trimming import reuse_large_buffers
 from caravel.protocol.blob_messages import BLOB_CONNECTION_PREFIX
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.raft.background import abort_process
@@ -20,6 +19,7 @@ from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.blobs.process import messages
 from caravel.store.blobs.process.child import BlobChild
+from caravel.system.heap_trimming import reuse_large_buffers
 from caravel.transport.connection import Connection
 from caravel.transport.listener import Listener
 from caravel.transport.socket_passing import SocketRouter, wrap_socket

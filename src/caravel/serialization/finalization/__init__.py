@@ -1,0 +1,1 @@
+"""Objects whose finalizer would run for each copy."""

@@ -1,0 +1,1 @@
+"""The bytes and IDs of a client's large arguments."""

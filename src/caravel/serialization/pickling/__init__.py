@@ -1,0 +1,1 @@
+"""The picklers, and the reducers of Python's own types."""

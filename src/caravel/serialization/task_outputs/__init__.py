@@ -1,0 +1,1 @@
+"""What makes a recomputed output equal its committed one. `outputs` is the entry point."""

@@ -1,0 +1,1 @@
+"""The identity, definitions and copies of classes that workers cannot import."""

@@ -1,0 +1,1 @@
+"""Calls of the operating system and the interpreter that several layers need."""
