@@ -10,6 +10,11 @@ from caravel.protocol.resources import DEFAULT_POOL, Resources
 SPILL_DIRECTORY_NAME = "spill"  # In `WorkerSettings.directory`.
 
 
+class PackageCacheSettings(msgspec.Struct, frozen=True):
+    directory: str
+    max_size: int  # Bytes.
+
+
 class WorkerSettings(msgspec.Struct, frozen=True):
     name: str
     host: str  # The worker listens on this host and advertises it to its peers.
@@ -21,3 +26,4 @@ class WorkerSettings(msgspec.Struct, frozen=True):
     lifetime: NodeLifetime = NodeLifetime()
     resources: Resources = ()
     gpu_devices: tuple[str, ...] = ()  # An item of `CUDA_VISIBLE_DEVICES` for each unit of `gpu`.
+    package_cache: PackageCacheSettings | None = None  # Set if the worker installs packages.

@@ -330,6 +330,7 @@ class SubmitRun(Message):
     rerun_reasons: list[RerunReason] = []
     # Required of the role "user": that of each of `plan.stored_blob_ids`, from its upload.
     read_tokens: list[bytes] = []
+    requirements: tuple[str, ...] = ()
 
 
 class RetryRun(Message):

@@ -55,6 +55,14 @@ def remove_digests(text: str) -> str:
     return _DIGEST.sub("", text)
 
 
+def remove_platform_digest(version: str) -> str:
+    return version.partition("#b")[0]
+
+
+def is_edited(version: str) -> bool:
+    return bool(_get_edit_digest(version))
+
+
 def is_pinned(required_version: str) -> bool:
     return not required_version.endswith(_WILDCARD_SUFFIX)
 
@@ -95,7 +103,8 @@ def select_package_versions(
         mismatches = [
             _describe_mismatch(name, versions.get(name, "not installed"), client_versions[name])
             for name in sorted(installed_names)
-            if name not in versions or not _is_compatible(versions[name], client_versions[name])
+            if name not in versions
+            or not is_compatible_version(versions[name], client_versions[name])
         ]
         if not mismatches:
             return format_package_versions({**wildcards, **versions})
@@ -104,7 +113,7 @@ def select_package_versions(
         raise IncompatibleVersionError(
             "no worker has the client's major and minor versions of the packages that the tasks "
             f"use: {'; '.join(differences)}. Install the "
-            "workers' versions on the client, or upgrade and restart the workers"
+            "workers' versions on the client, or start workers with --install-packages"
         )
     return format_package_versions(wildcards)
 
@@ -159,7 +168,7 @@ def _describe_mismatch(name: str, version: str, client_version: str) -> str:
     return f"{name} {release} (client: {client_release}{detail})"
 
 
-def _is_compatible(version: str, client_version: str) -> bool:
+def is_compatible_version(version: str, client_version: str) -> bool:
     if _get_edit_digest(client_version) not in ("", _get_edit_digest(version)):
         return False
     release, _, digest = version.partition("#p")

@@ -39,6 +39,8 @@ class TaskTemplate(FrozenRecord, frozen=True):
     relays_literals: bool = False  # Workers look for a peer's copy before they read the store's.
     pool: str | None = None  # None selects the run's.
     resources: Resources = ()
+    package_requirements: tuple[str, ...] = ()  # Set by the leader. It needs an environment.
+    package_lock: str = ""  # Set by `LockPackages`. See `package_locks`.
 
     def build_need(self, run_pool: str) -> Need:
         return Need(self.pool or run_pool, self.resources, self.cpu_count, self.memory_size)

@@ -40,6 +40,8 @@ class RunImports(Record):
     matched_indices: list[int] = []  # The tasks that equal one of the reused run.
     package_versions: str = ""  # Of the reused run.
     is_required: bool = False  # The leader refuses the run if it cannot take `reused_outputs`.
+    package_requirements: tuple[str, ...] = ()  # These two are those of the reused run.
+    package_lock: str = ""
 
     def list_outputs(self) -> list[ImportedOutput]:
         candidates = (output for outputs in self.reuse_table.values() for output in outputs)

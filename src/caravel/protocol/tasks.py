@@ -143,6 +143,7 @@ class TaskSpec(Record):
     max_remainder_size: int = 0  # 0 if the output will not be recomputed.
     remainder_base: bytes = b""  # The compression dictionary of its remainder.
     committed_form: CommittedForm | None = None  # Set for a restore.
+    package_directory: str = ""  # Its worker sets it, if it has built an environment for the run.
 
 
 class TaskOutput(Record):

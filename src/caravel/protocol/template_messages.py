@@ -16,6 +16,7 @@ class ExecutorSettings(FrozenRecord, frozen=True):
     installation_version: int = 0  # Changes when a package is installed or removed.
     # Their `CUDA_VISIBLE_DEVICES`. None on a worker without the resource `gpu`.
     gpu_devices: tuple[str, ...] | None = None
+    package_directory: str = ""  # Its packages take precedence over the worker's own.
 
 
 class SpawnerRequest(FrozenRecord, frozen=True):

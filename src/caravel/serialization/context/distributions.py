@@ -49,8 +49,13 @@ class _Distribution(NamedTuple):
         return _describe_build(self, status.st_mtime_ns, status.st_ino, status.st_ctime_ns)
 
 
-def read_installed_versions() -> dict[str, str]:
-    return {name: item.describe_version() for name, item in _find_distributions(sys.path).items()}
+def list_installed_distributions() -> dict[str, _Distribution]:
+    return _find_distributions(sys.path)
+
+
+def read_installed_versions(directories: Iterable[str] | None = None) -> dict[str, str]:
+    distributions = _find_distributions(directories or sys.path)
+    return {name: item.describe_version() for name, item in distributions.items()}
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
