@@ -235,6 +235,7 @@ class ReplicaEndpoints:
             "store_blob_failures_total": self._replica.blobs.status.failure_count,
             "store_term": status.term,
             "store_applied_index": status.applied_index,
+            "store_snapshot_index": self._replica.raft.durable_snapshot_index,
             "store_workers": status.worker_count,
             "store_active_runs": status.active_run_count,
             "store_outstanding_tasks": status.outstanding_task_count,

@@ -13,11 +13,9 @@ row: the bit is in a run's archive.
 renamed: so it is, and the replica has renamed the file after a read of that row.
 header: the file cannot be repaired, and must be kept.
 --control: no bit is flipped.
---040: run release 0.4.0.
 """
 
 import contextlib
-import os
 import sqlite3
 import sys
 
@@ -75,6 +73,4 @@ def main():
 
 
 if __name__ == "__main__":
-    if "--040" in sys.argv:
-        os.execl(python := os.environ["CARAVEL_040_PYTHON"], python, __file__)
     sys.exit(main())

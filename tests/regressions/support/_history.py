@@ -2,10 +2,11 @@
 
 import os
 
-from _live_files import glob_paths
 from _support import wait_until
 
 import caravel
+from caravel.cluster.inspection import probe_metrics
+from caravel.configuration.cluster_file import load_cluster_config
 
 
 def wait_for_snapshots(client, machines):
@@ -13,8 +14,14 @@ def wait_for_snapshots(client, machines):
     for _ in range(5):
         client.submit([caravel.task(os.urandom).bind(3600) for _ in range(1000)]).result(60)
     for machine in machines:
-        directory = machine.replica_directory / "snapshots"
-        wait_until(lambda: glob_paths(directory, "[0-9]*/*"), 30, "a snapshot")
+        wait_until(lambda: _has_snapshot(machine), 30, "a snapshot")
+
+
+def _has_snapshot(machine):
+    """The snapshot's directory appears before the log refers to it, so ask the replica."""
+    credentials = load_cluster_config(machine.cluster_file).credentials
+    reports = probe_metrics([machine.address], credentials).values()
+    return any(report.values["store_snapshot_index"] for report in reports)
 
 
 def complete_runs(client, run_count):
