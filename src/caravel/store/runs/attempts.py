@@ -1,5 +1,6 @@
 """Transitions of a run after an attempt that produced no accepted output."""
 
+from caravel.protocol.package_locks import INSTALL_ERROR_NAME, RESOLUTION_ERROR_NAME
 from caravel.protocol.tasks import DISK_HUNG_TYPE_NAME, STORE_UNREACHABLE_TYPE_NAME, TaskFailure
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.store.runs.record import Decline, FaultCounts
@@ -46,6 +47,8 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         template_index = run.get_template_index(task_index)
         decline = record.declines.setdefault(template_index, Decline(failure, {}))
         decline.worker_ids[command.worker_id] = None
+        if failure.type_name in (INSTALL_ERROR_NAME, RESOLUTION_ERROR_NAME):
+            decline.first_failure = failure  # It explains more than another worker's lack does.
         can_retry = True
     elif is_upload_fault and not is_new_fault and run.context.rules.version >= 4:
         faults.repeated_upload_fault_count += 1  # A partition stalls a run, and never fails it.

@@ -171,6 +171,8 @@ def _add_template(run: ActiveRun, template: TaskTemplate, parent: TaskTemplate) 
         requires_isolation=parent.requires_isolation,
         client_key=parent.client_key,
         package_versions=parent.package_versions,
+        package_requirements=parent.package_requirements,
+        package_lock=parent.package_lock,
         is_checkpoint=template.is_checkpoint or template.name in run.record.checkpointed_names,
     )
     template_index = run.template_indices.setdefault(template, len(run.templates))

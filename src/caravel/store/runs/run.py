@@ -190,7 +190,9 @@ class ActiveRun:
             spec = self.build_spec(task_index)
             input_count += len(spec.inputs)
             size += len(spec.arguments) + len(spec.template.package_versions)
-            size += len(spec.remainder_base)
+            size += len(spec.remainder_base) + len(spec.template.package_lock)
+            if requirements := spec.template.package_requirements:
+                size += sum(map(len, requirements))
             if spec.committed_form and spec.committed_form.remainder:
                 size += len(spec.committed_form.remainder.data)
             if spec.literal_blob_ids:
@@ -308,7 +310,9 @@ class ActiveRun:
         self.release_inputs(task_index)
         faults = record.fault_counts.get(task_index)
         if faults and command.worker_id not in faults.worker_errors:
-            context.worker_errors += faults.worker_errors.items()
+            declined_ids = self.get_declining_workers(task_index)
+            errors = faults.worker_errors.items()
+            context.worker_errors += [item for item in errors if item[0] not in declined_ids]
 
     def decrement_successors(self, task_index: int, owner: WorkerId | None) -> list[int]:
         """Return the successors that wait for no other input. They are ready and `owner`'s."""

@@ -86,6 +86,8 @@ def _redact_template(template: TaskTemplate) -> TaskTemplate:
         template.timeout_s,
         template.is_checkpoint,
         package_versions=template.package_versions,
+        package_requirements=template.package_requirements,
+        package_lock=template.package_lock,
     )
 
 
