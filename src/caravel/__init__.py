@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from caravel.graph.sequential import run_sequential
     from caravel.graph.setup_functions import setup
     from caravel.protocol.client_messages import (
+        PoolInfo,
         RunFailure,
         RunInfo,
         RunningTask,
@@ -75,6 +76,7 @@ __all__ = [
     "NodeStartError",
     "ObjectStorageConfig",
     "PermissionDeniedError",
+    "PoolInfo",
     "Run",
     "RunFailedError",
     "RunFailure",
@@ -118,6 +120,7 @@ _MODULE_NAMES = {
     "TaskInfo": "caravel.protocol.client_messages",
     "TaskLog": "caravel.protocol.client_messages",
     "TimeReport": "caravel.client.time_report",
+    "PoolInfo": "caravel.protocol.client_messages",
     "UserUsage": "caravel.protocol.usage_messages",
     "connect": "caravel.client.client",
     "connect_async": "caravel.client.async_client",

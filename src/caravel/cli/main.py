@@ -31,6 +31,7 @@ _PORTABLE_COMMANDS = {
     "usage": "usage_command:show_usage",
     "dashboard": "dashboard_command:serve_dashboard",
     "nodes": "node_commands:print_nodes",
+    "pools": "pool_command:list_pools",
     "drain": "node_commands:drain_worker",
 }
 _LINUX_COMMANDS = {

@@ -178,6 +178,8 @@ def _describe_worker(worker: WorkerInfo) -> _NodeRow:
     )
     if worker.pool != DEFAULT_POOL:
         detail += f", pool={worker.pool}"
+    for name, count in worker.resources:
+        detail += f", {dict(worker.busy_resources).get(name, 0)}/{count} {name} busy"
     if (speed := worker.speed) and speed.slow_resources:
         limit = f" ({speed.cpu_limit})" if speed.cpu_limit else ""
         names = " and ".join(speed.slow_resources).replace("cpu", f"cpu{limit}")

@@ -16,6 +16,19 @@ def parse_byte_size(text: str) -> int:
         raise click.BadParameter(str(error)) from None
 
 
+def parse_resource_options(texts: tuple[str, ...]) -> resources.Resources:
+    counts: dict[str, int] = {}
+    for text in texts:
+        name, _, count = text.partition("=")
+        if not count.isdecimal() or len(count) > 20 or name in counts:
+            raise click.BadParameter(
+                f"{text!r:.120} must be NAME=COUNT, such as gpu=2, with each NAME once",
+                param_hint="--resource",
+            )
+        counts[name] = int(count)
+    return resources.parse_resources(counts)
+
+
 def parse_address(text: str) -> str:
     try:
         split_address(text.strip())

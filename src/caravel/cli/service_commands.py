@@ -14,12 +14,14 @@ from caravel.cli.node_options import (
     memory_limit_option,
     metrics_address_option,
     object_storage_option,
+    parse_resource_options,
     replica_option,
     slots_option,
     split_addresses,
 )
 from caravel.cli.output import cluster_option, json_option, print_json, print_text
 from caravel.cluster.directory_lock import DirectoryLock
+from caravel.cluster.gpu_devices import divide_gpu_devices
 from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.cluster.launcher_messages import NodeSpec, StoreSpec, WorkerSpec
 from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, get_replica_name
@@ -132,7 +134,14 @@ def run_store(
 @click.option("--count", type=click.IntRange(min=1), default=1, help="Worker processes.")
 @slots_option
 @memory_limit_option
-@click.option("--pool", help="Execute only the runs of this pool.")
+@click.option("--pool", help="Execute only the runs and tasks of this pool.")
+@click.option(
+    "--resource",
+    "resource_texts",
+    multiple=True,
+    metavar="NAME=COUNT",
+    help="A counted resource of each worker, such as gpu=2. Repeatable.",
+)
 @click.option("--host", help="Host at which peers reach this machine. Default: the store's route.")
 @click.option("--name", help="Workers are named NAME-INDEX. Default: HOSTNAME-PID.")
 @directory_option
@@ -144,6 +153,7 @@ def run_workers(
     slots: int | None,
     memory_limit: int | None,
     pool: str | None,
+    resource_texts: tuple[str, ...],
     host: str | None,
     name: str | None,
     directory: Path | None,
@@ -159,6 +169,7 @@ def run_workers(
     name = name or f"{socket.gethostname()}-{os.getpid()}"
     if not re.fullmatch(r"\w[\w.-]{0,99}", name):
         raise click.BadParameter(f"name={name!r} must be 1 to 100 letters, digits, '.' or '-'")
+    resources = parse_resource_options(resource_texts)
     names = [f"{name}-{index}" for index in range(count)]
     specs = [
         WorkerSpec(
@@ -168,8 +179,10 @@ def run_workers(
             slots,
             memory_limit,
             parse_pool_name(pool),
+            resources=resources,
+            gpu_devices=devices,
         )
-        for name in names
+        for name, devices in zip(names, divide_gpu_devices(count, resources), strict=True)
     ]
     _run_nodes(specs, cluster_file, directory, metrics_address, as_json)
 

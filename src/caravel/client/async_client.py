@@ -24,6 +24,7 @@ from caravel.client.options import (
     validate_integer,
     validate_text,
 )
+from caravel.client.pools import list_pools
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.client.trust import check_imported_outputs, delegated_run_ids
 from caravel.configuration.cluster_file import (
@@ -31,7 +32,7 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
     resolve_cluster_file,
 )
-from caravel.protocol.client_messages import ListRuns, RerunReason, RunInfo, RunStatus
+from caravel.protocol.client_messages import ListRuns, PoolInfo, RerunReason, RunInfo, RunStatus
 from caravel.protocol.errors import (
     CaravelError,
     ClusterUnavailableError,
@@ -277,6 +278,9 @@ class AsyncClient:
         timeout_s = Deadline(timeout).remaining_s
         shard_rows = await self.router.call_current_shards(request, list[UserUsage], timeout_s)
         return merge_usage(itertools.chain(*shard_rows))
+
+    async def list_pools(self, *, timeout: float | None = REQUEST_TIMEOUT_S) -> list[PoolInfo]:
+        return await list_pools(self.router, Deadline(timeout).remaining_s)
 
     async def _list_run_page(
         self, request: ListRuns, timeout_s: float, allow_partial: bool

@@ -25,7 +25,7 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
     resolve_cluster_file,
 )
-from caravel.protocol.client_messages import RunInfo, RunStatus
+from caravel.protocol.client_messages import PoolInfo, RunInfo, RunStatus
 from caravel.protocol.usage_messages import UserUsage
 
 if TYPE_CHECKING:
@@ -193,6 +193,10 @@ class Client:
         Deleting a run changes only `stored_size`. An ordinary user gets only their own row.
         """
         return self._run_coroutine(self._async_client.list_usage(since, until, timeout=timeout))
+
+    def list_pools(self, *, timeout: float | None = REQUEST_TIMEOUT_S) -> list[PoolInfo]:
+        """Return the pools that have had a worker, and those that unfinished runs name."""
+        return self._run_coroutine(self._async_client.list_pools(timeout=timeout))
 
     def _compute_dask_graph(
         self,

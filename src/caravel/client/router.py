@@ -61,6 +61,7 @@ class ShardRouter:
         self.shards = self._shard_map.shards
         self.abandoned_runs = AbandonedRuns(self.call)
         self.is_closed = False
+        self.checked_pools: set[str] = set()  # Each has had a worker.
         self._connections = list(map(self._create_connection, range(len(self.shards))))
         self._answered_at: dict[int, float] = collections.defaultdict(lambda: -math.inf)
         # Per shard: the outstanding tasks at its last ping, plus those routed to it since.

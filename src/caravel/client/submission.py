@@ -9,6 +9,7 @@ from typing import Any
 
 from caravel.client.deadline import Deadline
 from caravel.client.options import SubmitOptions
+from caravel.client.pools import report_unknown_pool
 from caravel.client.router import ShardRouter
 from caravel.graph.compiler import CompiledGraph
 from caravel.protocol.client_messages import FindKeyedRun, RerunReason, RetryRun, SubmitRun
@@ -103,6 +104,7 @@ async def submit_compiled_graph(
             request.read_tokens = router.blob_client.list_read_tokens(graph.plan.stored_blob_ids)
         try:
             run_id = await _send_submission(router, request, deadline)
+            await report_unknown_pool(router, request, run_id)
             return run_id, run_id != request.run_id
         except IdempotencyKeyError:  # Only the client can compare an earlier release's fingerprint.
             if keyed_run_id := await find_keyed_run(router, options, deadline):

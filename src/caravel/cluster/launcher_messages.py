@@ -4,7 +4,7 @@ import msgspec
 
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.lifetimes import NodeLifetime
-from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.resources import DEFAULT_POOL, Resources
 from caravel.protocol.template_messages import SpawnerRequest
 
 MAX_PACKET_SIZE = 128 * 1024
@@ -30,6 +30,8 @@ class WorkerSpec(_Message):
     slots: int
     memory_limit: int
     pool: str = DEFAULT_POOL
+    resources: Resources = ()
+    gpu_devices: tuple[str, ...] = ()
 
 
 NodeSpec = StoreSpec | WorkerSpec

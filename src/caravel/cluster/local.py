@@ -7,11 +7,13 @@ import itertools
 import os
 import signal
 import tempfile
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal, Self
 
 from caravel.client.client import Client
 from caravel.cluster.directory_lock import DirectoryLock
+from caravel.cluster.gpu_devices import divide_gpu_devices
 from caravel.cluster.inspection import find_leaders, probe_replicas
 from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.cluster.launcher_messages import StoreSpec, WorkerSpec
@@ -30,7 +32,7 @@ from caravel.configuration.cluster_file import (
 )
 from caravel.executor.executor_settings import predict_first_request
 from caravel.protocol.errors import NodeStartError
-from caravel.protocol.resources import parse_pool_name
+from caravel.protocol.resources import Resources, parse_pool_name, parse_resources
 from caravel.protocol.template_messages import SpawnerRequest
 from caravel.serialization.context.imported_modules import ImportedModules
 from caravel.transport.credentials import issue_credentials
@@ -152,9 +154,13 @@ class LocalCluster:
         pool: str | None = None,
         slots: int | None = None,
         memory_limit: float | None = None,
+        resources: Mapping[str, int] | None = None,
     ) -> NodeInfo:
-        """Start one more worker in `pool`. `slots` and `memory_limit` default to the cluster's."""
-        (node,) = self._start_workers(1, pool, slots, memory_limit)
+        """Start one more worker in `pool`. `slots` and `memory_limit` default to the cluster's.
+
+        With `resources={"gpu": N}`, it gets the first N devices that no live worker has.
+        """
+        (node,) = self._start_workers(1, pool, slots, memory_limit, parse_resources(resources))
         self.launcher.wait_until_ready([node], _RESTART_TIMEOUT_S)
         return _describe_node(node, is_leader=False)
 
@@ -169,9 +175,13 @@ class LocalCluster:
         pool: str | None = None,
         slots: int | None = None,
         memory_limit: float | None = None,
+        resources: Resources = (),
     ) -> list[NodeProcess]:
         pool = parse_pool_name(pool)
-        resources = resolve_worker_resources(
+        live_specs = [node.spec for node in self.launcher.list_nodes() if node.is_alive]
+        used_devices = {x for y in live_specs if isinstance(y, WorkerSpec) for x in y.gpu_devices}
+        worker_devices = divide_gpu_devices(count, resources, used_devices)
+        capacity = resolve_worker_resources(
             count,
             self._slots if slots is None else slots,
             self._memory_limit if memory_limit is None else memory_limit,
@@ -179,8 +189,16 @@ class LocalCluster:
         names = [f"worker-{next(self._worker_indices)}" for _ in range(count)]
         directory = self.directory / WORKERS_DIRECTORY_NAME
         specs = [
-            WorkerSpec(name, str(directory / name), LOOPBACK_HOST, *resources, pool)
-            for name in names
+            WorkerSpec(
+                name,
+                str(directory / name),
+                LOOPBACK_HOST,
+                *capacity,
+                pool,
+                resources=resources,
+                gpu_devices=devices,
+            )
+            for name, devices in zip(names, worker_devices, strict=True)
         ]
         return self.launcher.start_nodes(specs, load_cluster_config(self.cluster_file))
 

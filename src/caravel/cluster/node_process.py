@@ -101,6 +101,8 @@ def run_node(
                 fork_server_path,
                 spec.pool,
                 command.lifetime,
+                resources=spec.resources,
+                gpu_devices=spec.gpu_devices,
             )
             run_worker_node(
                 config, settings, report_ready, lambda: send_event(NodeDraining(spec.name))

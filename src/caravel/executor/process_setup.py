@@ -40,4 +40,7 @@ def build_library_variables(settings: ExecutorSettings) -> Variables:
     for name in _THREAD_COUNT_VARIABLES:
         operator_count = os.environb.get(name, default_count)
         variables[name] = operator_count if settings.cpu_count == 1 else b"%d" % settings.cpu_count
+    if (devices := settings.gpu_devices) is not None:
+        variables[b"CUDA_VISIBLE_DEVICES"] = os.fsencode(",".join(devices))
+        variables[b"CARAVEL_GPU_COUNT"] = b"%d" % len(devices)
     return tuple(variables.items())

@@ -12,6 +12,8 @@ GPU_RESOURCE = "gpu"
 MAX_RESOURCE_NAME_COUNT = 16  # Of one task or one worker.
 MAX_RESOURCE_COUNT = 10**9
 MAX_GPU_COUNT = 64
+# In the stall reason of a run that names an unknown pool. Its client logs that reason at once.
+UNKNOWN_POOL_TEXT = "and none ever was. The existing pools are"
 
 Resources = tuple[tuple[str, int], ...]
 """Names and positive counts, sorted by name."""

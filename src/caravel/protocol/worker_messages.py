@@ -93,6 +93,7 @@ class Heartbeat(Message):
     checked_tasks: dict[RunId, list[int]] = {}
     requested_upload_size: int = 0  # The `upload_allowance` that waiting outputs need.
     running_task_count: int = 0  # Of this shard's runs.
+    busy_resources: Resources = ()
 
 
 class Delegation(Record):
@@ -119,7 +120,6 @@ class Delegate(Message):
     delegations: list[Delegation]
     is_pinned: bool = False  # See `Offer`.
     input_copies: list[InputCopy] = []  # Small outputs of the sender that every recipient reads.
-    need: Need | None = None  # See `Offer`.
 
 
 class RequestOffer(Message):
@@ -363,7 +363,7 @@ class Offer(Message):
     is_pinned: bool = (
         False  # Other workers may be unsuitable, so the tasks stay with the recipient.
     )
-    # Set in a run with `task(pool=)` or `resources`. All the tasks have it, and `loads` meet it.
+    # Set in a run with `task(pool=)` or `resources`. All its tasks have this need.
     need: Need | None = None
 
 

@@ -54,7 +54,7 @@ from caravel.store.commands import (
 from caravel.store.history.run_history import HistoryState, RunHistory
 from caravel.store.run_capture import RunCapture
 from caravel.store.runs.context import ApplyContext
-from caravel.store.runs.disowning import disown_tasks
+from caravel.store.runs.needs import disown_tasks
 from caravel.store.runs.record import RunHeader, decode_record, encode_record
 from caravel.store.runs.reports import build_run_result, list_blob_ids
 from caravel.store.runs.restore_plans import PlanRestores
@@ -86,7 +86,7 @@ class BatchEffects:
     outbox: list[tuple[WorkerId, StoreToWorker]] = dataclasses.field(default_factory=list)
     outcomes: list[tuple[int, Outcome]] = dataclasses.field(default_factory=list)
     added_run_ids: list[RunId] = dataclasses.field(default_factory=list)
-    disowned_run_ids: list[RunId] = dataclasses.field(default_factory=list)
+    disowned_tasks: list[DisownTasks] = dataclasses.field(default_factory=list)
     released_worker_ids: list[WorkerId] = dataclasses.field(default_factory=list)
     run_growths: list[tuple[RunId, int, int]] = dataclasses.field(default_factory=list)
     directed_tasks: list[tuple[RunId, int]] = dataclasses.field(default_factory=list)
@@ -242,7 +242,7 @@ class ShardState:
         elif isinstance(command, DisownTasks):
             if run := self.table.runs.get(command.run_id):
                 disown_tasks(run, command.tasks)
-                self._effects.disowned_run_ids.append(command.run_id)
+                self._effects.disowned_tasks.append(command)
         elif isinstance(command, ReleaseConsumedOutputs):
             if run := self.table.runs.get(command.run_id):
                 run.release_temporary_outputs(run.list_consumed_temporary_indices())

@@ -61,6 +61,7 @@ class WorkerNetwork:
             settings.pool,
             package_versions=package_versions,
             lifetime=settings.lifetime,
+            resources=settings.resources,
         )
 
     def update_shards(self, shard_map: ShardMap, sender_index: int | None = None) -> None:

@@ -41,6 +41,7 @@ from caravel.worker.execution.output_spreading import OutputSpreader
 from caravel.worker.execution.task_runner import TaskRunner
 from caravel.worker.network import WorkerNetwork
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
+from caravel.worker.scheduling.resource_queue import ResourceQueue
 from caravel.worker.scheduling.scheduler import Scheduler
 from caravel.worker.scheduling.tasks import RUNNING
 from caravel.worker.speeds.meters import start_speed_reporter
@@ -76,7 +77,7 @@ class WorkerNode:
         self._scheduler = Scheduler(
             worker_id, settings.slots, settings.memory_limit, self._network, self._runner
         )
-        self._scheduler.dispatcher.pool = settings.pool
+        self._scheduler.state.resources = ResourceQueue(settings.pool, settings.resources)
         self._speeds = start_speed_reporter(self._scheduler, self._network, self._runner.data_plane)
         self._registration: asyncio.Future[None] = self._loop.create_future()
         self._drain_request = asyncio.Event()
@@ -193,7 +194,7 @@ class WorkerNode:
         values: dict[str, float] = {
             "worker_slots": state.slot_count,
             "worker_busy_slots": state.slot_count - state.free_slot_count,
-            "worker_queued_tasks": state.queue.task_count,
+            "worker_queued_tasks": state.queue.task_count + state.resources.task_count,
             "worker_deferred_tasks": sum(map(len, state.deferred_tasks.values())),
             "worker_runs": len(state.runs),
             "worker_memory_bytes": self._runner.get_memory_size(),

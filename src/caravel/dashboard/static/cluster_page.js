@@ -13,10 +13,10 @@ const UNKNOWN = "unknown";
 const REPLICA_HEADERS =
   ["Replica", "Address", "State", "Uptime", "Restarts", "Term", "Applied index", "Active runs", "Problem"];
 const WORKER_HEADERS = [
-  "Worker", "Address", "State", "Uptime", "Restarts", "Pool", "Busy slots", "Queued tasks", "Memory",
-  "CPU speed", "Downlink", "Uplink", "Problem",
+  "Worker", "Address", "State", "Uptime", "Restarts", "Pool", "Busy slots", "Busy resources", "Queued tasks",
+  "Memory", "CPU speed", "Downlink", "Uplink", "Problem",
 ];
-const POOL_HEADERS = ["Pool", "Workers", "Busy slots", "Queued tasks"];
+const POOL_HEADERS = ["Pool", "Workers", "Busy slots", "Busy resources", "Queued tasks"];
 const EVENT_HEADERS = ["Time", "Node", "Event", "Detail"];
 
 export function createClusterPage() {
@@ -97,11 +97,19 @@ function createEventList(events, searchText) {
   ];
 }
 
+function formatResources(workers) {
+  const sumCounts = (field, name) => workers.flatMap((worker) => worker[field])
+    .reduce((sum, [key, count]) => sum + (key === name ? count : 0), 0);
+  const names = [...new Set(workers.flatMap(({ resources }) => resources.map(([name]) => name)))].sort();
+  return names.map((name) => `${name} ${formatFraction(sumCounts("busy_resources", name), sumCounts("resources", name))}`)
+    .join(", ");
+}
+
 function createPoolTable(workers) {
   const rows = [...new Set(workers.map(({ pool }) => pool))].sort().map((name) => {
     const members = workers.filter(({ pool }) => pool === name);
     const queuedCount = sumField(members, "queued_task_count");
-    return [name, formatCount(members.length), formatSlots(members), formatCount(queuedCount)];
+    return [name, formatCount(members.length), formatSlots(members), formatResources(members), formatCount(queuedCount)];
   });
   return createTable(POOL_HEADERS, rows, { emptyText: "No worker is registered." });
 }
@@ -147,6 +155,7 @@ function createWorkerCells(worker, now) {
     ...formatLifetime(worker.lifetime, now),
     worker.pool,
     formatSlots([worker]),
+    formatResources([worker]),
     formatCount(worker.queued_task_count),
     `${formatCount(worker.memory_size / 2 ** 20)} MiB`,
     ...formatSpeeds(worker.speed),

@@ -1,4 +1,4 @@
-"""Converts the `retries` and `resources` of `dask.annotate` to the options of tasks."""
+"""Converts the `retries`, `resources` and `pool` of `dask.annotate` to the options of tasks."""
 
 import functools
 import logging
@@ -11,6 +11,7 @@ from dask._expr import HLGExpr, _HLGExprSequence
 from dask.highlevelgraph import HighLevelGraph
 
 from caravel.graph.dask_adapter.shuffles import materialize_graph
+from caravel.protocol.resources import GPU_RESOURCE
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +59,7 @@ def _list_annotated_graphs(dsk: Any) -> list[HighLevelGraph]:
 
 def _has_annotations(graph: HighLevelGraph) -> bool:
     names = {name for layer in graph.layers.values() for name in layer.annotations or ()}
-    return not names.isdisjoint(("retries", "resources", "workers"))
+    return not names.isdisjoint(("pool", "retries", "resources", "workers"))
 
 
 def convert_annotations(annotations: Mapping[str, Any]) -> dict[str, Any]:
@@ -69,10 +70,13 @@ def convert_annotations(annotations: Mapping[str, Any]) -> dict[str, Any]:
         if type(item).__name__ != "_AnnotationsTombstone"
     }
     options = {}
-    if annotations.get("retries") is not None:
-        options["retries"] = annotations["retries"]
+    for name in ("pool", "retries"):
+        if annotations.get(name) is not None:
+            options[name] = annotations[name]
     for name, amount in (annotations.get("resources") or {}).items():
-        if (option_name := _OPTIONS_BY_RESOURCE.get(name.lower())) is None:
+        if name.lower() == GPU_RESOURCE:
+            options["resources"] = {GPU_RESOURCE: math.ceil(amount)}
+        elif (option_name := _OPTIONS_BY_RESOURCE.get(name.lower())) is None:
             _warn_once(f"resources={{{name!r}: ...}}")
         elif amount:
             options[option_name] = math.ceil(amount)

@@ -283,7 +283,7 @@ class _GraphConverter:
             # Dask names a callable instance by its `repr`, and readers of a shared run see names.
             name = ascii(key_split(key).partition("(")[0])[1:-1][:MAX_NAME_LENGTH] or "task"
             overrides = {"name": name, **self._options_by_key.get(key, {})}
-            if (task_key := tuple(overrides.items())) not in self._tasks:
+            if (task_key := repr(overrides)) not in self._tasks:
                 self._tasks[task_key] = Task(run_steps, self._options.apply_overrides(overrides))
             chain = self._chains.pop(key)
             arguments: tuple[Any, ...] = chain.builder.finish_steps(chain.result), chain.input_nodes

@@ -55,6 +55,8 @@ class TaskVariables:
             exported.setdefault("HOME", home_directory)
         elif home_directory and "HOME" not in exported:
             _redirect_home_paths(home_directory)
+        if get_process_variable("CARAVEL_GPU_COUNT") is not None:  # The worker assigns devices.
+            exported["CUDA_VISIBLE_DEVICES"] = get_process_variable("CUDA_VISIBLE_DEVICES")
         assign_variables({k: v for k, v in exported.items() if get_process_variable(k) != v})
         self._private_names = context.private_variable_names
         self._withheld_names = set(map(os.fsdecode, context.withheld_variable_names))

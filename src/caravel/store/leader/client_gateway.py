@@ -31,6 +31,7 @@ from caravel.store.leader.permissions import (
     require_node,
     require_owner,
 )
+from caravel.store.leader.pool_reports import list_pools
 from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.usage_queries import UsageQueries
@@ -205,6 +206,9 @@ class ClientGateway:
                 await self._delete_run(principal, body)
             case messages.ListWorkers():
                 return [redact_worker(principal, x) for x in self._worker_reports.list_workers()]
+            case messages.ListPools():
+                await self._raft.confirm_read()
+                return list_pools(self._state, self._registry)
             case messages.ListWorkerDisconnects():
                 return list(self._worker_reports.disconnects)
             case messages.DrainWorker(worker):

@@ -57,7 +57,10 @@ class DelegationRelay:
         # An ID that a worker or an earlier leader has used would count as a repeat of that claim.
         self._request_ids = itertools.count(-2 - random.getrandbits(62), -1)
 
-    def relay_delegations(self, sender: WorkerSession, message: Delegate) -> None:
+    def relay_delegations(
+        self, sender: WorkerSession, message: Delegate, is_mixed: bool = False
+    ) -> None:
+        """A mixed run's tasks may change pools. `NeedRouter` checks their recipients."""
         claims = self.pending_runs.setdefault(message.run_id, _RunClaims())
         returned_tasks = []
         # The first recipients pass small shared inputs on, which spares the holder most handshakes.
@@ -65,7 +68,11 @@ class DelegationRelay:
         for index, delegation in enumerate(message.delegations):
             relay = message.delegations[index % relay_count].worker_id
             recipient = self._registry.sessions.get(delegation.worker_id)
-            if not recipient or recipient.group is not sender.group or not recipient.is_available:
+            if not (
+                recipient
+                and recipient.is_available
+                and (is_mixed or recipient.group is sender.group)
+            ):
                 returned_tasks += delegation.tasks
                 continue
             recipient.add_incoming_backlog(delegation.backlog)

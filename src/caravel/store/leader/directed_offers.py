@@ -12,8 +12,10 @@ from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import RunId, WorkerId, get_cpu_type, get_worker_host
 from caravel.protocol.limits import DECLINED_RUN_TIMEOUT_S
 from caravel.protocol.placement import TaskHandle
+from caravel.protocol.resources import Need
 from caravel.store.commands import AbandonDeclinedTask
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
+from caravel.store.runs.needs import find_need
 from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.table import RunTable
 
@@ -84,7 +86,7 @@ class DirectedOffers:
         self._add_command = add_command
         self._due_times: dict[_TaskKey, float] = {}  # Of the tasks that are not due yet.
         # By run, CPU type and needs: the worker that places the restores that are due.
-        self._restore_sessions: dict[tuple[RunId, str, int, int], WorkerSession | None] = {}
+        self._restore_sessions: dict[tuple[RunId, str, Need], WorkerSession | None] = {}
         self._heap: list[tuple[float, _TaskKey]] = []  # Also has superseded times.
         # The workers of an earlier leader count as disconnected until they have found this one.
         self._last_disconnect_time = time.monotonic() if table.worker_ids else -math.inf
@@ -199,19 +201,12 @@ class DirectedOffers:
         heapq.heappush(self._heap, (due_time, key))
 
     def _list_capable_sessions(self, run: ActiveRun, task_index: int) -> Iterable[WorkerSession]:
-        group = self._registry.find_group(run.record.header.pool, run.record.plan)
-        template = run.get_template(task_index)
-        return (
-            session
-            for session in group.sample_sessions(len(group.sessions))
-            if session.load.slot_count >= template.cpu_count
-            and session.load.memory_limit >= template.memory_size
-        )
+        group = self._registry.find_capable_group(find_need(run, task_index), run.record.plan)
+        return group.sample_sessions(len(group.sessions))
 
     def _choose_restore_session(self, run: ActiveRun, task_index: int) -> WorkerSession | None:
         """One worker places all the due restores of a run together, as it would a new run."""
-        template, cpu_type = run.get_template(task_index), run.get_producer_cpu_type(task_index)
-        key = run.run_id, cpu_type, template.cpu_count, template.memory_size
+        key = run.run_id, run.get_producer_cpu_type(task_index), find_need(run, task_index)
         if key not in self._restore_sessions:
             self._restore_sessions[key] = self._choose_session(run, task_index)
         return self._restore_sessions[key]

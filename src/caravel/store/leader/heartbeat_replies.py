@@ -1,9 +1,12 @@
 """Answers a worker's heartbeat, outside the log, in time proportional to the runs that it lists."""
 
+from collections.abc import Iterable
+
 from caravel.protocol.limits import LOAD_SAMPLE_SIZE, MAX_HANDED_OVER_OUTPUT_COUNT
+from caravel.protocol.placement import Load
 from caravel.protocol.worker_messages import HandOver, OutputsConsumed, Ownership, RunOwnership
 from caravel.store.leader.hints.shard_hints import ShardHints
-from caravel.store.leader.sessions import WorkerSession
+from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.runs.recovery import (
     list_needed_outputs,
     list_released_outputs,
@@ -41,7 +44,7 @@ def list_output_corrections(
 
 
 def build_ownership(
-    state: ShardState, shard_hints: ShardHints, session: WorkerSession
+    state: ShardState, shard_hints: ShardHints, registry: WorkerRegistry, session: WorkerSession
 ) -> Ownership:
     """Send the outbox first: results must precede the reply that shows their effects."""
     worker_id, heartbeat = session.registration.worker_id, session.heartbeat
@@ -79,4 +82,18 @@ def build_ownership(
         ownership.runs.append(report)
     if heartbeat.deferred_run_ids or ownership.needed_outputs:
         ownership.loads = session.list_peer_loads(session.group.sample_sessions(LOAD_SAMPLE_SIZE))
+    if not ownership.loads and (runs := list(map(state.table.runs.get, ownership.needed_outputs))):
+        ownership.loads = _list_other_pool_loads(registry, session, filter(None, runs))
     return ownership
+
+
+def _list_other_pool_loads(
+    registry: WorkerRegistry, session: WorkerSession, runs: Iterable[ActiveRun]
+) -> list[Load]:
+    """The last worker of a pool hands its outputs to the other pools of its runs."""
+    for run in runs:
+        for pool in dict.fromkeys(item.pool or run.record.header.pool for item in run.templates):
+            peers = registry.find_group(pool, run.record.plan).sample_sessions(LOAD_SAMPLE_SIZE)
+            if loads := session.list_peer_loads(peers):
+                return loads
+    return []

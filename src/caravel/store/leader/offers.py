@@ -7,11 +7,14 @@ from collections.abc import Callable, Container
 
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.placement import TaskHandle, list_task_epochs
+from caravel.protocol.resources import Need
+from caravel.store.commands import DisownTasks
 from caravel.store.leader.sessions import (
     MIN_PROBED_SILENCE_TICK_COUNT,
     WorkerRegistry,
     WorkerSession,
 )
+from caravel.store.runs.needs import find_need, group_handles, is_mixed
 from caravel.store.runs.table import RunTable
 
 FIRST_BACKOFF_S = 0.4
@@ -39,6 +42,19 @@ class TaskOffers:
         self._table = table
         self._registry = registry
         self._offers: dict[RunId, _Offer] = {}
+        self._unmet_needs: set[Need] = set()  # Of the unowned tasks of mixed runs.
+
+    def handle_registration(self, session: WorkerSession) -> None:
+        if len(session.group.sessions) == 1 or any(map(session.meets_need, self._unmet_needs)):
+            self.offer_all_runs()
+
+    def handle_disowned_tasks(self, command: DisownTasks) -> None:
+        """A worker that meets their needs may have registered while `command` was logged."""
+        if run := self._table.runs.get(command.run_id):
+            needs = {find_need(run, task_index) for task_index, _ in command.tasks}
+            self._unmet_needs |= needs
+            if any(self._registry.find_capable_group(x, run.record.plan).sessions for x in needs):
+                self.offer_run(command.run_id)
 
     def offer_run(self, run_id: RunId, backoff_s: float = FIRST_BACKOFF_S) -> None:
         """Without a worker this does nothing: the first to register triggers `offer_all_runs`."""
@@ -51,6 +67,7 @@ class TaskOffers:
 
     def offer_all_runs(self) -> None:
         """Offer the unowned tasks that are not on offer to a connected worker."""
+        self._unmet_needs.clear()
         for run_id in self._table.runs:
             offer = self._offers.get(run_id)
             if offer and offer.recipient_ids <= self._registry.sessions.keys():
@@ -86,18 +103,25 @@ class TaskOffers:
 
     def _extend_offer(self, run_id: RunId, offer: _Offer) -> bool:
         """Send the unowned handles that `offer` lacks, and return whether there were any."""
-        run = self._table.runs.get(run_id)
-        group = run and self._registry.find_group(run.record.header.pool, run.record.plan)
-        if not group or not group.sessions:
+        if (run := self._table.runs.get(run_id)) is None:
             return False
-        handles = [
+        plan, run_need = run.record.plan, Need(run.record.header.pool)
+        has_needs = is_mixed(run.templates)
+        if not (has_needs or self._registry.find_capable_group(run_need, plan).sessions):
+            return False
+        all_handles = [
             handle
             for handle in self._table.list_unowned_handles(run_id)
             if offer.epochs.get(handle.task_index) != handle.epoch
         ]
-        if handles:
-            session = group.choose_session()
-            self._send_offer(session, run_id, handles)
-            offer.recipient_ids.add(session.registration.worker_id)
-            offer.epochs.update(list_task_epochs(handles))
-        return bool(handles)
+        groups = group_handles(run, all_handles) if has_needs else {run_need: all_handles}
+        was_sent = False
+        for need, handles in groups.items() if all_handles else ():
+            if (group := self._registry.find_capable_group(need, plan)).sessions:
+                session, was_sent = group.choose_session(), True
+                self._send_offer(session, run_id, handles)
+                offer.recipient_ids.add(session.registration.worker_id)
+                offer.epochs.update(list_task_epochs(handles))
+            else:
+                self._unmet_needs.add(need)
+        return was_sent

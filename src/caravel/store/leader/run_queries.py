@@ -10,7 +10,6 @@ import msgspec
 
 from caravel.protocol.client_messages import (
     DEADLOCK_REASON,
-    SLOT_WAIT_REASON,
     ListRuns,
     RunInfo,
     RunResult,
@@ -27,7 +26,7 @@ from caravel.store.history.run_history import matches_query
 from caravel.store.leader.permissions import redact_run_info, require_reader
 from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry
-from caravel.store.leader.slot_waits import SlotWaitDetector
+from caravel.store.leader.slot_waits import SlotWaitDetector, describe_slot_wait
 from caravel.store.leader.stalls import (
     MIN_STALL_AGE_S,
     describe_stall,
@@ -170,12 +169,12 @@ class RunQueries:
         """Like `_add_stall_reason`, but this may ask the workers."""
         self._add_stall_reason(info)
         if info.stall_reason is None and await self._slot_waits.is_waiting(run):
-            info.stall_reason = SLOT_WAIT_REASON
+            info.stall_reason = describe_slot_wait(run)
 
     def _add_stall_reason(self, info: RunInfo) -> RunInfo:
         if run := self._state.table.runs.get(info.id):
             info.stall_reason = self.describe_task_hold() or describe_stall(
-                run.record, self._registry
+                run.record, self._registry, self._state.pool_capacities
             )
             if info.stall_reason is None and run.record.header.pool in self._get_deadlocked_pools():
                 info.stall_reason = DEADLOCK_REASON

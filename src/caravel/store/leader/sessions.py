@@ -13,6 +13,7 @@ from caravel.protocol.identifiers import BlobId, RunId, WorkerId, get_worker_hos
 from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT, MAX_SENT_CODE_BLOB_COUNT
 from caravel.protocol.placement import Backlog, Load
 from caravel.protocol.plan import Plan, TaskTemplate
+from caravel.protocol.resources import Need, Resources
 from caravel.protocol.speeds import WorkerSpeed
 from caravel.protocol.worker_messages import CodeBlobs, Heartbeat, Register, RequestHeartbeat
 from caravel.store.runs.record import RunRecord
@@ -26,6 +27,7 @@ MIN_PROBED_SILENCE_TICK_COUNT = 3
 # If this many hosts are late within the interval, others are probably lost too, so all are probed.
 MIN_CORRELATED_HOST_COUNT = 3
 CORRELATION_INTERVAL_S = 3.0
+MAX_SUBGROUP_COUNT = 256  # Per group.
 
 
 def get_minor_version(python_version: str) -> str:
@@ -74,6 +76,12 @@ class WorkerSession:
     def is_idle(self) -> bool:
         return self.load.is_idle()
 
+    def meets_need(self, need: Need) -> bool:
+        registration, load = self.registration, self.load
+        return need.pool == registration.pool and need.fits_capacity(
+            load.slot_count, load.memory_limit, registration.resources
+        )
+
     def set_load(self, load: Load) -> None:
         self.load, self.load_at = load, time.monotonic()
         if self.incoming.slot_count:
@@ -95,6 +103,16 @@ class WorkerSession:
         if not self.load.has_spare_slots(1):
             self.group.spare_sessions.pop(self, None)
             self.group.slow_spare_sessions.pop(self, None)
+
+    def add_resource_backlog(self, resources: Resources, backlog: Backlog) -> None:
+        """Count delegated tasks with `resources` until the worker's next report."""
+        backlogs = self.load.resource_backlogs = self.load.resource_backlogs or {}
+        for name, count in resources:
+            items = backlogs.setdefault(name, [])
+            if len(items) < 2 * MAX_REPORTED_BACKLOG_COUNT:
+                items.append(Backlog(backlog.urgency_key, 0, 0.0))
+            items[-1].slot_count += count * backlog.slot_count
+            items[-1].work_s += count * backlog.work_s
 
     def remove_incoming_backlog(self, backlog: Backlog) -> None:
         self.incoming.slot_count -= backlog.slot_count
@@ -150,11 +168,13 @@ class WorkerSession:
             local_failure_count=self.local_failure_count,
             local_failure_text=self.local_failure_text,
             speed=self.speed,
+            resources=registration.resources,
+            busy_resources=heartbeat.busy_resources,
         )
 
 
 class WorkerGroup:
-    """The available workers of one pool and one Python version. A run stays within its group."""
+    """The available workers of one pool and one Python version, or those with one need."""
 
     def __init__(self) -> None:
         self.sessions: list[WorkerSession] = []  # In random order, so that a slice is a sample.
@@ -162,8 +182,47 @@ class WorkerGroup:
         # Those whose last report has a spare slot, with the newest report last.
         self.spare_sessions = OrderedDict[WorkerSession, None]()
         self.slow_spare_sessions: dict[WorkerSession, None] = {}  # They are not among those.
-        # (slot_count, memory_limit) of every worker that has connected to this leader.
-        self.known_capacities: set[tuple[int, int]] = set()
+        # (slot_count, memory_limit, resources) of every worker that has connected to this leader.
+        self.known_capacities: set[tuple[int, int, Resources]] = set()
+        self._subgroups: dict[Need, WorkerGroup] = {}  # They have no spare sessions.
+        self._sessions_by_resource = defaultdict[str, dict[WorkerSession, None]](dict)
+
+    def add_session(self, session: WorkerSession) -> None:
+        self.sessions.insert(random.randint(0, len(self.sessions)), session)
+        self.slot_count += session.registration.slot_count
+        for name, _ in session.registration.resources:
+            self._sessions_by_resource[name][session] = None
+        for need, subgroup in self._subgroups.items():
+            if session.meets_need(need):
+                subgroup.add_session(session)
+
+    def remove_session(self, session: WorkerSession) -> None:
+        self.sessions.remove(session)
+        self.spare_sessions.pop(session, None)
+        self.slow_spare_sessions.pop(session, None)
+        self.slot_count -= session.registration.slot_count
+        for name, _ in session.registration.resources:
+            del self._sessions_by_resource[name][session]
+        for need, subgroup in self._subgroups.items():
+            if session.meets_need(need):
+                subgroup.remove_session(session)
+
+    def find_subgroup(self, need: Need) -> "WorkerGroup":
+        """Return the workers that meet `need`, whose pool is this group's.
+
+        Only a need's first use examines workers: those with its rarest resource, or else all.
+        """
+        if not (need.resources or need.cpu_count > 1 or need.memory_size):
+            return self
+        if (subgroup := self._subgroups.get(need)) is None:
+            if len(self._subgroups) >= MAX_SUBGROUP_COUNT:
+                del self._subgroups[next(iter(self._subgroups))]
+            subgroup = self._subgroups[need] = WorkerGroup()
+            indexes = [self._sessions_by_resource.get(name, {}) for name, _ in need.resources]
+            for session in min(indexes, key=len) if indexes else self.sessions:
+                if session.meets_need(need):
+                    subgroup.add_session(session)
+        return subgroup
 
     def sample_fast_sessions(self, count: int) -> list[WorkerSession]:
         """Return a sample of `count` workers, less the slow ones."""
@@ -184,16 +243,6 @@ class WorkerGroup:
         if self.spare_sessions.pop(session, False) is None and session.is_idle():
             self.spare_sessions[session] = None
             self.spare_sessions.move_to_end(session, last=False)
-
-    def sample_capable_sessions(
-        self, count: int, cpu_count: int, memory_size: int
-    ) -> list[WorkerSession]:
-        capable_sessions = (
-            session
-            for session in self.sample_sessions(len(self.sessions))
-            if session.load.slot_count >= cpu_count and session.load.memory_limit >= memory_size
-        )
-        return list(itertools.islice(capable_sessions, count))
 
     def choose_session(self) -> WorkerSession:
         """Of two random workers, prefer one that is not slow, then the more recently heard."""
@@ -223,6 +272,15 @@ class WorkerRegistry:
         if (version := plan.python_version) is None and groups:
             return max(groups.values(), key=lambda group: group.slot_count)
         return groups.get(version or "") or WorkerGroup()
+
+    def find_capable_group(self, need: Need, plan: Plan) -> WorkerGroup:
+        return self.find_group(need.pool, plan).find_subgroup(need)
+
+    def list_capable_sessions(
+        self, need: Need, worker_ids: Iterable[WorkerId | None]
+    ) -> list[WorkerSession]:
+        sessions = (self.sessions.get(item) for item in dict.fromkeys(worker_ids) if item)
+        return [item for item in sessions if item and item.is_available and item.meets_need(need)]
 
     def list_available_peers(
         self, session: WorkerSession, worker_ids: list[WorkerId]
@@ -266,9 +324,8 @@ class WorkerRegistry:
         group = self.groups[registration.pool][registration.python_version]
         load = Load(worker_id, slot_count, registration.memory_limit, [0.0] * slot_count)
         session = self.sessions[worker_id] = WorkerSession(connection, registration, group, load)
-        group.sessions.insert(random.randint(0, len(group.sessions)), session)
-        group.slot_count += slot_count
-        group.known_capacities.add((slot_count, registration.memory_limit))
+        group.add_session(session)
+        group.known_capacities.add((slot_count, registration.memory_limit, registration.resources))
         self.python_versions[registration.python_version] += 1
         return session
 
@@ -282,7 +339,4 @@ class WorkerRegistry:
         session = self.sessions[worker_id]
         if session.is_available:
             session.is_available = False
-            session.group.sessions.remove(session)
-            session.group.spare_sessions.pop(session, None)
-            session.group.slow_spare_sessions.pop(session, None)
-            session.group.slot_count -= session.registration.slot_count
+            session.group.remove_session(session)

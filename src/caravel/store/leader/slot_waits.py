@@ -4,12 +4,26 @@ import itertools
 import time
 import weakref
 
+from caravel.protocol.client_messages import SLOT_WAIT_REASON
 from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry
-from caravel.store.leader.stalls import MIN_STALL_AGE_S
+from caravel.store.leader.stalls import MAX_INSPECTED_TASK_COUNT, MIN_STALL_AGE_S
 from caravel.store.runs.run import ActiveRun
 
 MAX_ASKED_WORKER_COUNT = 16
+
+
+def list_awaited_resources(run: ActiveRun) -> list[str]:
+    """Return the resources of the run's first ready tasks."""
+    indices = itertools.islice(run.record.assignments, MAX_INSPECTED_TASK_COUNT)
+    return sorted({name for index in indices for name, _ in run.get_template(index).resources})
+
+
+def describe_slot_wait(run: ActiveRun) -> str:
+    """`SLOT_WAIT_REASON` makes the parent of a nested run give up its slots."""
+    if run.record.header.parent_run_id or not (names := list_awaited_resources(run)):
+        return SLOT_WAIT_REASON
+    return f"its ready tasks wait for {' and '.join(names)}, which other runs hold, or for slots"
 
 
 class SlotWaitDetector:
@@ -35,8 +49,8 @@ class SlotWaitDetector:
 
     async def _ask_owners(self, run: ActiveRun) -> bool:
         owners = {item.owner for item in run.record.assignments.values() if item.owner}
-        if run.record.header.parent_run_id:
-            # Its parent's `cpus` or `memory` can block a worker that has free slots.
+        if run.record.header.parent_run_id or list_awaited_resources(run):
+            # Resources, or its parent's `cpus` or `memory`, can block a worker with free slots.
             asked_ids = set(itertools.islice(owners, MAX_ASKED_WORKER_COUNT))
             return bool(asked_ids) and await self._running_tasks.is_idle(run, asked_ids)
         sessions = [self._registry.sessions.get(owner) for owner in owners]

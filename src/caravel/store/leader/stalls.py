@@ -3,13 +3,19 @@
 import itertools
 import time
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
-from caravel.protocol.errors import InvalidArgumentError
-from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate
-from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.resources import (
+    DEFAULT_POOL,
+    UNKNOWN_POOL_TEXT,
+    Need,
+    format_resources,
+    has_resources,
+)
 from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.tasks import STORE_UNREACHABLE_TYPE_NAME
+from caravel.store.leader.need_checks import describe_unmet_size
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import RunRecord
 from caravel.store.runs.table import RunTable
@@ -17,64 +23,6 @@ from caravel.store.runs.table import RunTable
 MIN_STALL_AGE_S = 1.0
 MAX_INSPECTED_TASK_COUNT = 256
 MIN_NESTED_RUNS_PER_SLOT = 0.25
-
-
-def _fits_any_capacity(template: TaskTemplate, capacities: Iterable[tuple[int, int]]) -> bool:
-    return any(
-        template.cpu_count <= slot_count and template.memory_size <= memory_limit
-        for slot_count, memory_limit in capacities
-    )
-
-
-def describe_unmet_need(
-    templates: Iterable[TaskTemplate], capacities: Collection[tuple[int, int]], pool: str
-) -> str | None:
-    """Name a function that fits none of `capacities`, which are (slot_count, memory_limit)."""
-    for template in templates:
-        cpus, memory = template.cpu_count, template.memory_size
-        if not _fits_any_capacity(template, capacities):
-            slots, memory_limit = max(capacities, key=lambda item: (min(item[0], cpus), item[1]))
-            return (
-                f"{template.name} needs {cpus=}{f' and {memory=}' if memory else ''}, but the "
-                f"closest worker of {pool=} has {slots=} and {memory_limit=}; lower the need, or "
-                "start a larger worker with `caravel worker --slots N --memory-limit SIZE`"
-            )
-    return None
-
-
-def check_needs(plan: Plan, pool: str, registry: WorkerRegistry) -> None:
-    """Refuse a run that fits no worker of its pool. A pool without workers may yet get one."""
-    if reason := _find_unmet_need(plan.templates, plan, pool, registry):
-        raise InvalidArgumentError(reason)
-
-
-def check_returned_needs(
-    graph: ReturnedGraph,
-    record: RunRecord,
-    registry: WorkerRegistry,
-    logged_capacities: Collection[tuple[int, int]],
-) -> None:
-    """Mark a graph that no worker of the pool has ever fitted, unless its run has the same need.
-
-    The verdict is final, so it also covers the workers that only earlier leaders have seen.
-    """
-    accepted_needs = {(item.cpu_count, item.memory_size) for item in record.plan.templates}
-    templates = [
-        item
-        for item in graph.plan.templates
-        if (item.cpu_count, item.memory_size) not in accepted_needs
-        and not _fits_any_capacity(item, logged_capacities)
-    ]
-    graph.unmet_need = _find_unmet_need(templates, record.plan, record.header.pool, registry)
-
-
-def _find_unmet_need(
-    templates: Iterable[TaskTemplate], plan: Plan, pool: str, registry: WorkerRegistry
-) -> str | None:
-    group = registry.find_group(pool, plan)
-    if registry.previous_worker_count > len(registry.sessions) or not group.sessions:
-        return None
-    return describe_unmet_need(templates, group.known_capacities, pool)
 
 
 def find_deadlocked_pools(table: RunTable, registry: WorkerRegistry) -> set[str]:
@@ -108,37 +56,61 @@ def _has_recent_commit(record: RunRecord, min_time: float) -> bool:
     return any(commit.committed_at >= min_time for commit in filter(None, record.commits))
 
 
-def _list_pending_needs(record: RunRecord) -> list[TaskTemplate]:
-    """Return the templates with `cpus` or `memory` of the uncommitted tasks and the restores."""
-    templates = record.plan.templates
-    indices = {x for x, item in enumerate(templates) if item.cpu_count > 1 or item.memory_size}
-    pending_indices = {
-        x for x in indices if record.template_commit_counts[x] < record.template_task_counts[x]
-    }
-    if indices != pending_indices and (
-        restore_indices := list(filter(record.outputs.__getitem__, record.assignments))
-    ):
-        graph = TaskGraph(record.plan, record.expansions)
-        pending_indices |= indices.intersection(map(graph.get_template_index, restore_indices))
-    return [templates[index] for index in sorted(pending_indices)]
+def _list_pending_needs(record: RunRecord) -> dict[Need, TaskTemplate]:
+    """Return a template for each need of the uncommitted tasks and the restores."""
+    templates, pool = record.plan.templates, record.header.pool
+    needs = [template.build_need(pool) for template in templates]
+    indices = set(range(len(templates)))
+    if len(set(needs)) > 1:
+        indices = {
+            x for x in indices if record.template_commit_counts[x] < record.template_task_counts[x]
+        }
+        if restore_indices := list(filter(record.outputs.__getitem__, record.assignments)):
+            graph = TaskGraph(record.plan, record.expansions)
+            indices.update(map(graph.get_template_index, restore_indices))
+    return {needs[index]: templates[index] for index in sorted(indices, reverse=True)}
 
 
-def describe_stall(record: RunRecord, registry: WorkerRegistry) -> str | None:
-    pool = record.header.pool
+def _describe_missing_workers(
+    template: TaskTemplate, record: RunRecord, registry: WorkerRegistry, logged_pools: Iterable[str]
+) -> str:
+    pool = template.pool or record.header.pool
     command = "caravel worker" if pool == DEFAULT_POOL else f"caravel worker --pool {pool}"
+    command += "".join(f" --resource {name}={count}" for name, count in template.resources)
+    if pool != DEFAULT_POOL and pool not in (names := {*logged_pools, *registry.groups}):
+        return (
+            f"no worker of {pool=} is connected, {UNKNOWN_POOL_TEXT} {sorted(names)}; correct "
+            f"the name, or start one with `{command}`"
+        )
     if not registry.sessions:
         return f"no workers are connected; start one with `{command}`"
-    if not (sessions := registry.find_group(pool, record.plan).sessions):
-        members = [item for item in registry.sessions.values() if item.registration.pool == pool]
-        if not members:
-            return f"no worker of {pool=} is connected; start one with `{command}`"
-        if not any(session.is_available for session in members):
-            return f"all workers are draining; start one with `{command}`"
-        return f"no available worker runs Python {record.plan.python_version}, as the client did"
-    if templates := _list_pending_needs(record):
-        capacities = {(item.load.slot_count, item.load.memory_limit) for item in sessions}
-        if reason := describe_unmet_need(templates, capacities, pool):
-            return reason
+    if sessions := registry.find_group(pool, record.plan).sessions:
+        registrations = [session.registration for session in sessions]
+        capacities = {(x.slot_count, x.memory_limit, x.resources) for x in registrations}
+        if not any(has_resources(item[2], template.resources) for item in capacities):
+            return (
+                f"{template.name} needs {format_resources(template.resources)}, which no "
+                f"connected worker of {pool=} has; start one with `{command}`"
+            )
+        return describe_unmet_size(template, capacities, pool)
+    members = [item for item in registry.sessions.values() if item.registration.pool == pool]
+    if not members:
+        return f"no worker of {pool=} is connected; start one with `{command}`"
+    if not any(session.is_available for session in members):
+        return f"all workers are draining; start one with `{command}`"
+    return f"no available worker runs Python {record.plan.python_version}, as the client did"
+
+
+def describe_stall(
+    record: RunRecord, registry: WorkerRegistry, logged_pools: Iterable[str] = ()
+) -> str | None:
+    reasons = [
+        _describe_missing_workers(template, record, registry, logged_pools)
+        for need, template in _list_pending_needs(record).items()
+        if not registry.find_capable_group(need, record.plan).sessions
+    ]
+    if reasons:
+        return max(reasons, key=lambda reason: UNKNOWN_POOL_TEXT in reason)
     if time.time() - record.submitted_at < MIN_STALL_AGE_S:
         return None
     assignments = dict(itertools.islice(record.assignments.items(), MAX_INSPECTED_TASK_COUNT))

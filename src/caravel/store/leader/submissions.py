@@ -48,11 +48,11 @@ from caravel.store.commands import AddRetry, AddRun
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.command_checks import MAX_OPERATION_SIZE
+from caravel.store.leader.need_checks import check_needs
 from caravel.store.leader.output_imports import OutputCopier, validate_imports
 from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
-from caravel.store.leader.stalls import check_needs
 from caravel.store.runs.record import RunHeader, RunRecord, encode_record
 from caravel.store.runs.retry_records import (
     checkpoint_mismatched_function,
@@ -324,7 +324,7 @@ class RunSubmissions:
 
         def select_versions() -> str:
             self._check_python_version(request.python_version)
-            check_needs(plan, pool, self._registry)
+            check_needs(plan, pool, self._registry, self._state)
             return self._select_versions(request.package_versions, plan, pool)
 
         return await self._wait_for_workers(select_versions)

@@ -28,6 +28,7 @@ from caravel.protocol.worker_messages import (
     Register,
     RequestOffer,
     RequestPin,
+    RequestResourcePeers,
     RunningTasks,
     StoreToWorker,
     TaskCommand,
@@ -47,6 +48,8 @@ from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.lineage_copies import LineageCopies
 from caravel.store.leader.log_budgets import LogBudgets
+from caravel.store.leader.need_checks import check_returned_needs
+from caravel.store.leader.needs import NeedRouter
 from caravel.store.leader.offers import TaskOffers
 from caravel.store.leader.restore_planner import RestorePlanner
 from caravel.store.leader.running_tasks import RunningTaskReader
@@ -57,7 +60,6 @@ from caravel.store.leader.silence_limit import (
     SilenceLimit,
 )
 from caravel.store.leader.speed_comparison import SpeedComparison
-from caravel.store.leader.stalls import check_returned_needs
 from caravel.store.leader.waiting_workers import WaitingWorkers
 from caravel.store.leader.worker_reports import WorkerReports
 from caravel.store.state import BatchEffects, ShardState
@@ -93,6 +95,7 @@ class WorkerGateway:
         self.registry = WorkerRegistry()
         self.registry.previous_worker_count = len(state.table.worker_ids)
         self.hints = ShardHints(state.table, self.registry)
+        self._needs = NeedRouter(self.registry, self.hints, batcher.add_command)
         self._relay = DelegationRelay(self.registry, batcher.add_command, self._return_tasks)
         self.offers = TaskOffers(state.table, self.registry, self.send_offer)
         self._directed_offers = DirectedOffers(
@@ -143,6 +146,8 @@ class WorkerGateway:
             self.lineage_copies.remove_run(result.info.id)
         for run_id in effects.added_run_ids:
             self.offers.offer_run(run_id)
+        for command in effects.disowned_tasks:
+            self.offers.handle_disowned_tasks(command)
         if effects.released_worker_ids:
             self.handle_releases(effects.released_worker_ids)
         if effects.directed_tasks:
@@ -177,8 +182,13 @@ class WorkerGateway:
         handles: list[TaskHandle],
         is_pinned: bool = False,
     ) -> None:
-        if hints := self.hints.get_run_hints(run_id):
-            offer = self.hints.build_offer(hints, handles, session)
+        if (hints := self.hints.get_run_hints(run_id)) is None:
+            return
+        if hints.is_mixed:
+            offers = self._needs.build_offers(hints, handles, session)
+        else:
+            offers = [self.hints.build_offer(hints, handles, session)]
+        for offer in offers:
             offer.is_pinned = is_pinned
             session.connection.send(offer)
 
@@ -189,6 +199,8 @@ class WorkerGateway:
             self._relay.handle_result(result)
         if session is None:
             return
+        if hints and hints.is_mixed:
+            self._needs.withhold_specs(hints, result, session)
         if hints and result.specs:
             session.run_ids.add(result.run_id)
             self.hints.annotate_result(hints, result, session)
@@ -290,8 +302,7 @@ class WorkerGateway:
                     if (graph := message.output.returned_graph) and (
                         run := self._state.table.runs.get(message.run_id)
                     ):
-                        capacities = self._state.pool_capacities.get(run.record.header.pool, ())
-                        check_returned_needs(graph, run.record, self.registry, capacities)
+                        check_returned_needs(graph, run.record, self.registry, self._state)
                         excess = self.describe_excess(message.run_id, graph.plan)
                         graph.unmet_need = graph.unmet_need or excess
                 elif type(message) is FailAttempt:
@@ -320,7 +331,10 @@ class WorkerGateway:
             self._releasing_ids.add(exited_id)
             add_command(self._build_release(exited_id, has_exited=True))
         capacity = AddWorkerCapacity(
-            registration.pool, registration.slot_count, registration.memory_limit
+            registration.pool,
+            registration.slot_count,
+            registration.memory_limit,
+            registration.resources,
         )
         if not self._state.has_capacity(capacity):
             add_command(capacity)
@@ -329,8 +343,7 @@ class WorkerGateway:
         connection.has_send_window = True
         connection.on_send_error = functools.partial(self._fail_unsendable_task, session)
         connection.send(Membership())
-        if len(session.group.sessions) == 1:
-            self.offers.offer_all_runs()
+        self.offers.handle_registration(session)
 
     def _handle_unlogged_message(self, session: WorkerSession, message: UnloggedMessage) -> None:
         worker_id = session.registration.worker_id
@@ -352,7 +365,12 @@ class WorkerGateway:
                 self.speeds.handle_report(session, message)
             case Delegate():
                 self.hints.record_homes(message)
-                self._relay.relay_delegations(session, message)
+                hints = self.hints.get_run_hints(message.run_id)
+                if hints and hints.is_mixed:
+                    self._needs.record_delegations(hints, message)
+                self._relay.relay_delegations(session, message, bool(hints and hints.is_mixed))
+            case RequestResourcePeers():
+                self._needs.send_resource_peers(session, message)
             case RequestOffer():
                 self._return_tasks(session, message)
             case LateStart():
@@ -375,8 +393,8 @@ class WorkerGateway:
     def _answer_heartbeat(self, session: WorkerSession) -> None:
         for message in list_output_corrections(self._state, session):
             session.connection.defer_message(message)
-        ownership = build_ownership(self._state, self.hints, session)
-        peer_count = len(session.group.sessions) - session.is_available
+        ownership = build_ownership(self._state, self.hints, self.registry, session)
+        peer_count = len(session.group.sessions) - session.is_available + len(ownership.loads)
         ownership.has_peers = bool(peer_count or self.registry.previous_worker_count)
         if session.heartbeat.is_draining and self._tick_count < self._last_peer_return_tick:
             ownership.has_peers = True

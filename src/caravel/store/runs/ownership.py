@@ -122,6 +122,9 @@ class TaskOwnership:
     def count_tasks(self, worker_id: WorkerId) -> int:
         return len(self._tasks_by_owner.get(worker_id, ()))
 
+    def count_tasks_by_owner(self) -> dict[WorkerId | None, int]:
+        return {owner: len(indices) for owner, indices in self._tasks_by_owner.items()}
+
     def is_owner(self, worker_id: WorkerId) -> bool:
         return bool(self._tasks_by_owner.get(worker_id))
 

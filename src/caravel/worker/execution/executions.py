@@ -30,7 +30,7 @@ class Execution(msgspec.Struct, eq=False):
     timer: TaskTimer | None = None
     abort_failure: TaskFailure | None = None  # Why the worker killed the executor.
     function_key: FunctionKey = (b"", None)
-    executor_key: ExecutorKey = (b"", None, 1)
+    executor_key: ExecutorKey = ExecutorKey(b"", None, 1)
     sent_at: float = math.inf  # Unix time. Not set for the later tasks of a batch.
     listed_literals: Sequence[
         DataSource
@@ -48,7 +48,8 @@ class Execution(msgspec.Struct, eq=False):
 
 def build_executor_key(spec: TaskSpec) -> ExecutorKey:
     template = spec.template
-    return template.client_key or spec.run_id, template.environment_blob_id, template.cpu_count
+    fields = template.client_key or spec.run_id, template.environment_blob_id, template.cpu_count
+    return tuple.__new__(ExecutorKey, (*fields, ()))  # The constructor is a call of Python code.
 
 
 ExecutionT_contra = TypeVar("ExecutionT_contra", bound=Execution, contravariant=True)

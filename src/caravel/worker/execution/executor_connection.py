@@ -4,7 +4,7 @@ import asyncio
 import os
 import socket
 from collections.abc import Callable
-from typing import cast
+from typing import NamedTuple, cast
 
 from caravel.executor.templates.pauses import PauseDetector, kill_process_group
 from caravel.protocol.executor_messages import (
@@ -27,8 +27,14 @@ from caravel.worker.execution.task_log import TaskLog
 _BACKLOG_RETRY_DELAY_S = 0.05
 _EXIT_CODE_TIMEOUT_S = 2.0
 
-ExecutorKey = tuple[bytes | RunId, BlobId | None, int]
-"""`(client_key or run_id, environment_blob_id, cpu_count)`. An executor serves only one."""
+
+class ExecutorKey(NamedTuple):
+    """An executor serves only one."""
+
+    owner: bytes | RunId  # The client's key, or else the run.
+    environment_blob_id: BlobId | None
+    cpu_count: int
+    gpu_devices: tuple[str, ...] = ()
 
 
 class ExecutorConnection(asyncio.Protocol):

@@ -22,6 +22,8 @@ class ExecutorOrder:
         spec, function, environment = execution.spec, execution.function, execution.environment
         if isinstance(environment, FileRange):  # Only an execution pins a range of the arena.
             return
+        if self.key.gpu_devices:  # Its code may take a device's memory as it loads.
+            return
         key_data = msgspec.msgpack.encode(self.key)
         self.client_digest = hashlib.blake2b(key_data, digest_size=CLIENT_DIGEST_SIZE).digest()
         code = FunctionCode(b"", environment, None, execution.get_user_key())

@@ -46,6 +46,7 @@ from caravel.worker.execution.executor_connection import ExecutorConnection, Exe
 from caravel.worker.execution.executor_monitor import ExecutorMonitor
 from caravel.worker.execution.executor_orders import ExecutorOrder
 from caravel.worker.execution.executor_supply import ExecutorSupply
+from caravel.worker.execution.gpu_devices import GpuDevices, count_gpus
 from caravel.worker.execution.spawner_requests import SpawnerRequests
 from caravel.worker.execution.task_timer import TaskTimer
 from caravel.worker.execution.upcoming_tasks import UpcomingTasks
@@ -71,7 +72,8 @@ class ExecutorPool(Generic[ExecutionT]):
         self._max_function_count = min(
             max(function_count, MIN_CACHED_FUNCTION_COUNT), MAX_CACHED_FUNCTION_COUNT
         )
-        self._requests = SpawnerRequests(memory_share, arena_descriptor)
+        self._requests = SpawnerRequests(memory_share, arena_descriptor, bool(settings.gpu_devices))
+        self._gpus = GpuDevices(settings.gpu_devices)
         self._slot_count = settings.slots
         self._get_code = get_code
         self.upcoming_tasks = UpcomingTasks(settings.slots)
@@ -110,6 +112,8 @@ class ExecutorPool(Generic[ExecutionT]):
 
     def expect_task(self, spec: TaskSpec) -> None:
         """Have an executor ready for `spec`, unless it starts in this turn of the event loop."""
+        if spec.template.resources and count_gpus(spec):  # Its devices are not known yet.
+            return
         key = build_executor_key(spec)
         if self._supply.executor_counts.get(key, 0) < self._slot_count:
             self.upcoming_tasks.add_task(spec, key)
@@ -137,6 +141,11 @@ class ExecutorPool(Generic[ExecutionT]):
         self._coroutines.start_coroutine("starts", self._add_executor(order))
 
     def submit_execution(self, execution: ExecutionT) -> None:
+        if execution.spec.template.resources and (gpu_count := count_gpus(execution.spec)):
+            busy_keys = [executor.key for executor in self._executions if not executor.is_killed]
+            busy_keys += [item.executor_key for item in self._waiting_executions]
+            key = self._gpus.select_devices(execution.executor_key, gpu_count, busy_keys)
+            execution.executor_key = key
         if executor := self._supply.take_idle_executor(execution):
             self._start_execution(executor, execution)
             return
@@ -385,9 +394,15 @@ class ExecutorPool(Generic[ExecutionT]):
                 failure = TaskFailure("worker_fault", type(error).__name__, message)
                 self._listener.handle_execution_failure(execution, failure)
             return
+        if key.gpu_devices and not await self._take_devices(executor):
+            self._starting_keys.remove(key)
+            self._supply.remove_executor(executor)
+            for execution in self._list_waiting_executions(key)[self._starting_keys.count(key) :]:
+                self._order_executor(execution)
+            return
         self._starting_keys.remove(key)
-        if isinstance(key[0], RunId):
-            executor.exclusive_run_id = key[0]
+        if isinstance(key.owner, RunId):
+            executor.exclusive_run_id = key.owner
         self._release_executor(executor)
         if (
             executor.idle_since is not None
@@ -397,6 +412,17 @@ class ExecutorPool(Generic[ExecutionT]):
             executor.loading_run_id = order.load_request.run_id
             executor.send(order.load_request)
         self._supply.evict_executors()
+
+    async def _take_devices(self, executor: ExecutorConnection) -> bool:
+        """Return whether the new executor has its devices to itself, and an execution to run."""
+        if not (executions := self._list_waiting_executions(executor.key)):
+            return False
+        await self._gpus.clear_devices(executor.key)
+        # Otherwise another execution may have had the devices meanwhile.
+        if executor.is_killed or executions[0] not in self._waiting_executions:
+            return False
+        self._gpus.record_executor(executor)
+        return True
 
     def _handle_spawn(self, executor: ExecutorConnection) -> None:
         executor.on_reply = self._handle_reply

@@ -153,6 +153,8 @@ class ExecutorSupply:
         executors: list[ExecutorConnection] = []  # Those that no upcoming task needs.
         total_size = idle_count = 0
         for key, stack in self._idle_executors.items():
+            if key.gpu_devices:  # It has loaded a model, and the devices bound their number.
+                continue
             executors += stack[: -len(upcoming_tasks[key])] if key in upcoming_tasks else stack
             total_size += sum(map(_get_charged_size, stack))
             idle_count += len(stack)

@@ -22,7 +22,8 @@ _KNOWN_LAZY_IMPORTS = {"xarray": "dask.array", "rioxarray": "dask.array"}
 
 
 class SpawnerRequests:
-    def __init__(self, memory_share: int, arena_descriptor: int) -> None:
+    def __init__(self, memory_share: int, arena_descriptor: int, has_gpus: bool = False) -> None:
+        self._has_gpus = has_gpus
         self._memory_share = memory_share
         self._arena_descriptor = arena_descriptor
         self._environments: dict[BlobId | None, tuple[_ModuleNames, Variables]] = {}
@@ -32,10 +33,14 @@ class SpawnerRequests:
         return SpawnerRequest(build_executor_settings(self._memory_share))
 
     def build_request(self, execution: Execution) -> SpawnerRequest:
-        owner, _, cpu_count = execution.executor_key
+        owner, _, cpu_count, gpu_devices = execution.executor_key
         module_names, variables = self._get_environment(execution)
+        settings = build_executor_settings(self._memory_share, cpu_count)
+        if self._has_gpus:
+            settings = msgspec.structs.replace(settings, gpu_devices=gpu_devices)
+            variables = tuple(item for item in variables if item[0] != b"CUDA_VISIBLE_DEVICES")
         return SpawnerRequest(
-            build_executor_settings(self._memory_share, cpu_count),
+            settings,
             module_names,
             self._lazy_module_names.get(module_names, ()),
             variables,

@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 from caravel.protocol.client_messages import DEADLOCK_REASON, SLOT_WAIT_REASON
 from caravel.protocol.identifiers import RunId, get_shard_index
-from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
 from caravel.worker.scheduling.commands import CommandSender
@@ -13,6 +12,7 @@ from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.inputs import InputRequests
 from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.reservations import list_reservation_ends
+from caravel.worker.scheduling.resource_starts import ResourceStarter
 from caravel.worker.scheduling.restores import RestoreTracker
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.short_tasks import ShortTaskBatcher
@@ -61,7 +61,7 @@ class Dispatcher:
         self.restores = RestoreTracker(state, host, runner, commands, on_change)
         self.short_tasks = ShortTaskBatcher(state, host, runner, on_change)
         self.executed_task_count = 0
-        self.pool = DEFAULT_POOL
+        self._resource_starter = ResourceStarter(state, self.inputs, self._start_task)
         self._state = state
         self._host = host
         self._runner = runner
@@ -74,6 +74,8 @@ class Dispatcher:
     def start_tasks(self) -> None:
         if self._state.deferred_tasks:
             self._queue_deferred_tasks()
+        if self._state.resources.task_count and self._resource_starter.start_tasks():
+            return
         while self._state.queue.first_runs and self._dequeue_task():
             pass
 
@@ -241,7 +243,7 @@ class Dispatcher:
     def handle_run_wait(self, spec: TaskSpec, stall_reason: str | None, pool: str) -> None:
         if task := self._find_task(spec):
             task.run_wait_at = self._host.get_time()
-        if (pool == self.pool or self._has_queued_nested_run(spec.run_id)) and (
+        if (pool == self._state.resources.pool or self._has_queued_nested_run(spec.run_id)) and (
             stall_reason == DEADLOCK_REASON
             or (stall_reason == SLOT_WAIT_REASON and self._is_blocked_by_run_waits())
         ):
@@ -249,13 +251,14 @@ class Dispatcher:
 
     def _has_queued_nested_run(self, waiting_run_id: RunId) -> bool:
         """A run of another pool can depend on this worker only through a run that it submits."""
-        runs = (run for run in self._state.queue.iterate_runs() if run.run_id != waiting_run_id)
-        return any(run.queued_tasks[0].spec.is_nested for run in runs)
+        tasks = [run.queued_tasks[0] for run in self._state.queue.iterate_runs()]
+        tasks += self._state.resources.iterate_first_tasks()
+        return any(task.spec.is_nested and task.spec.run_id != waiting_run_id for task in tasks)
 
     def _is_blocked_by_run_waits(self) -> bool:
         """Return whether the next task does not fit, and every slot holder waits for a run."""
         state, min_time = self._state, self._host.get_time() - RUN_WAIT_LIFETIME_S
-        task = state.queue.get_first_task()
+        task = state.queue.get_first_task() or next(state.resources.iterate_first_tasks(), None)
         if task is None or any(item.run_wait_at < min_time for item in state.slot_holders):
             return False
         needs_memory = task.spec.template.memory_size > state.unreserved_memory_size

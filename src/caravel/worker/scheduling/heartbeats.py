@@ -189,7 +189,9 @@ class HeartbeatExchange:
         heartbeat = Heartbeat(
             [run.run_id for run in runs],
             busy_slot_count=busy_slot_count,
-            queued_task_count=state.queue.task_count + sum(map(len, state.deferred_tasks.values())),
+            queued_task_count=state.queue.task_count
+            + state.resources.task_count
+            + sum(map(len, state.deferred_tasks.values())),
             memory_size=self._runner.get_memory_size(),
             is_draining=state.is_draining,
             is_complete=is_complete,
@@ -203,6 +205,8 @@ class HeartbeatExchange:
                 and (elapsed_s := shard.last_sent_at - task.started_at) > HEARTBEAT_INTERVAL_S
             ],
             held_outputs=self._list_held_outputs(runs, is_complete),
+            running_task_count=sum([x.run.shard_index == shard_index for x in state.slot_holders]),
+            busy_resources=state.resources.list_busy_resources(),
         )
         for _, spec, _ in self._confirmations:
             if get_shard_index(spec.run_id) == shard_index:

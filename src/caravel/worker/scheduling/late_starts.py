@@ -46,7 +46,7 @@ class LateStarts:
                 and now - task.started_at > limit_s * max(spec.epoch - 1, 1)
                 # The shard has recorded the start of the last two kinds.
                 and not (task.is_pinned or spec.must_claim_start or spec.is_isolated)
-                and not task.run.is_suspended
+                and not (task.run.is_suspended or spec.template.resources)
                 and self._runner.is_awaiting_executor(spec)
             ):
                 groups.setdefault((spec.run_id, task.estimate.template_index), []).append(task)

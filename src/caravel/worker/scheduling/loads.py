@@ -72,6 +72,9 @@ def measure_load(state: WorkerState, now: float) -> Load:
         send_rate=speed.send_rate,
         lanes=lanes,
         expected_size=state.collections.uncommitted_size,
+        resource_backlogs=state.resources.measure_backlogs(now)
+        if state.resources.available
+        else None,
     )
 
 
@@ -195,7 +198,8 @@ class LoadReporter:
             self._host.call_later(delay_s, self._correct_reports)
 
     def _count_spare_slots(self) -> int:
-        return self._state.free_slot_count - self._state.queue.task_count
+        state = self._state
+        return state.free_slot_count - state.queue.task_count - state.resources.task_count
 
     def _list_outdated_shards(self) -> list[int]:
         spare_count, slot_count = self._count_spare_slots(), self._state.slot_count

@@ -190,6 +190,8 @@ class TaskMover:
             free_size = BUDGET_SHARE * peer.load.memory_limit - peer.load.stored_size
             tasks: list[LocalTask] = []
             for task in self._state.deferred_tasks.get(run, ()):
+                if task.spec.template.resources:
+                    continue
                 free_size -= task.estimate.output_size
                 if free_size < 0 or len(tasks) >= peer.slot_times_s.count(0.0):
                     break

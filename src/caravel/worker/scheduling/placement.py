@@ -14,6 +14,8 @@ from caravel.protocol.placement import (
     is_mostly_idle,
     list_task_epochs,
 )
+from caravel.protocol.resource_loads import project_load
+from caravel.protocol.resources import Need
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
 from caravel.protocol.transfer_limits import MAX_INPUT_COPY_SIZE, MIN_WIDE_DELEGATION_COUNT
 from caravel.protocol.worker_messages import (
@@ -112,7 +114,7 @@ class Placer:
         run, profiles = self._state.update_run(offer.summary), offer.profiles
         # A repeated commit also lists tasks held here. A peer that got one would repeat it.
         handles = [handle for handle in offer.handles if handle.task_index not in run.tasks]
-        owner = self._build_owner(run, run.urgency_key)
+        owner = self._build_owner(run, run.urgency_key, offer.need)
         is_pool_idle = is_mostly_idle(offer.loads)
         cost_model = self.build_cost_model(run, is_pool_idle)
         is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
@@ -180,7 +182,9 @@ class Placer:
     def _must_place(self, run: LocalRun, spec: TaskSpec) -> bool:
         """A task that is ready at its home stays there without a decision."""
         state = self._state
-        return spec.task_index not in run.tasks and (
+        if spec.task_index in run.tasks or spec.template.resources:  # An offer places the latter.
+            return False
+        return (
             spec.group.home != state.worker_id
             or bool(state.speed.slow_resources or spec.excluded_worker_ids)
             or state.is_draining
@@ -195,10 +199,15 @@ class Placer:
         # Both delays were measured under a load that has ended, and a transfer delays no other run.
         return build_cost_model(link_rate, min(latency_s, MAX_IDLE_COMMIT_LATENCY_S), slot_count=1)
 
-    def _build_owner(self, run: LocalRun, urgency_key: float) -> Candidate | None:
-        if self._state.is_draining:
+    def _build_owner(
+        self, run: LocalRun, urgency_key: float, need: Need | None = None
+    ) -> Candidate | None:
+        state, available = self._state, self._state.resources.available
+        if state.is_draining or (need and not state.meets_need(need)):
             return None
-        load = measure_load(self._state, self._host.get_time())
+        load = measure_load(state, self._host.get_time())
+        if need:
+            load = project_load(load, available, need)
         return Candidate(load, urgency_key, run.fetched_indices, is_owner=True)
 
     def list_candidates(

@@ -18,6 +18,7 @@ from caravel.protocol.worker_messages import (
     PeerLoads,
     PreparedPeers,
     RequestHeartbeat,
+    ResourcePeers,
     StoreToWorker,
 )
 from caravel.worker.scheduling.commands import CommandSender
@@ -28,6 +29,7 @@ from caravel.worker.scheduling.late_starts import LateStarts
 from caravel.worker.scheduling.loads import LoadReporter
 from caravel.worker.scheduling.moves import TaskMover
 from caravel.worker.scheduling.placement import Placer
+from caravel.worker.scheduling.resource_moves import ResourceMover
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
 
@@ -57,6 +59,7 @@ class Scheduler:
         commands = self._commands = CommandSender(host, self._loads)
         self.dispatcher = Dispatcher(state, host, runner, commands, self.placer, self._advance)
         self._late_starts = LateStarts(state, host, runner, mover)
+        self._resource_mover = ResourceMover(state, host, self.placer)
         self._host = host
         self._runner = runner
         self._heartbeats = HeartbeatExchange(
@@ -106,6 +109,9 @@ class Scheduler:
                 self._loads.send_load(shard_index)
         elif type(message) is PreparedPeers:
             self._late_starts.handle_peers(message)
+        elif type(message) is ResourcePeers:
+            self._resource_mover.handle_peers(message)
+            self._loads.send_load(shard_index)
         elif type(message) is Offer:
             self.placer.place_offer(message)
         elif type(message) is HoldersSuspected:
@@ -129,6 +135,7 @@ class Scheduler:
         self.dispatcher.restores.probe_holders()
         self._heartbeats.send_due_heartbeats()
         self._late_starts.request_peers()
+        self._resource_mover.request_peers()
         self._advance()
 
     def adopt_outputs(self, run_id: RunId, outputs: list[OutputReference]) -> None:

@@ -5,12 +5,14 @@ from collections import Counter, OrderedDict, defaultdict, deque
 
 from caravel.protocol.identifiers import RunId, WorkerId, get_shard_index
 from caravel.protocol.placement import RunSummary
+from caravel.protocol.resources import Need
 from caravel.protocol.speeds import WorkerSpeed
 from caravel.protocol.tasks import TaskSpec
 from caravel.worker.scheduling.collections import Collections
 from caravel.worker.scheduling.memory import OutputBudget
 from caravel.worker.scheduling.policy import count_slots, is_expedited
 from caravel.worker.scheduling.queue import TaskQueue, get_task_order, insert_sorted, remove_sorted
+from caravel.worker.scheduling.resource_queue import ResourceQueue
 from caravel.worker.scheduling.tasks import (
     ABSENT,
     DEFERRED,
@@ -52,6 +54,7 @@ class WorkerState:
         )
         self.task_counts: Counter[int] = Counter()  # By shard index.
         self.queue = TaskQueue()
+        self.resources = ResourceQueue()
         self.outputs = OutputBudget(slot_count, memory_limit)
         self.collections = Collections()
         self.reporting_slot_count = 0  # Those that the tasks in state `REPORTING` have held.
@@ -132,6 +135,11 @@ class WorkerState:
         template = spec.template
         return template.cpu_count <= self.slot_count and template.memory_size <= self.memory_limit
 
+    def meets_need(self, need: Need) -> bool:
+        return need.pool == self.resources.pool and need.fits_capacity(
+            self.slot_count, self.memory_limit, self.resources.available
+        )
+
     def add_task(self, run: LocalRun, spec: TaskSpec, is_pinned: bool = False) -> None:
         template, reported = spec.template, spec.estimate
         if spec.position is not None:
@@ -166,11 +174,15 @@ class WorkerState:
         previous_state, run = task.state, task.run
         assert state in TRANSITIONS[previous_state], f"{previous_state=} cannot become {state=}"
         task.state = state
+        queue: TaskQueue | ResourceQueue = self.queue
+        if task.spec.template.resources:
+            queue = self.resources
+            queue.update_holder(task, state)
         if previous_state in QUEUE_STATES:
             if state not in QUEUE_STATES:
-                self.queue.remove_task(task)
+                queue.remove_task(task)
         elif state in QUEUE_STATES:
-            self.queue.add_task(task)
+            queue.add_task(task)
         if previous_state in SLOT_STATES:
             if state not in SLOT_STATES:
                 del self.slot_holders[task]
@@ -226,7 +238,8 @@ class WorkerState:
         assert self.free_slot_count == self.slot_count - used_count
         reserved_size = sum(task.spec.template.memory_size for task in self.slot_holders)
         assert 0 <= self.unreserved_memory_size == self.memory_limit - reserved_size
-        queued_tasks = select_tasks(*QUEUE_STATES)
+        queued_tasks = {x for x in select_tasks(*QUEUE_STATES) if not x.spec.template.resources}
+        self.resources.validate_invariants(select_tasks(*QUEUE_STATES) - queued_tasks)
         assert self.queue.task_count == len(queued_tasks)
         startable_tasks = {task for task in queued_tasks if not task.run.is_suspended}
         assert Counter(self.queue.iterate_tasks()) == Counter(startable_tasks)

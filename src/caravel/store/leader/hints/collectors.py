@@ -1,5 +1,6 @@
 """The messages by which a worker chooses a join's collector, and that one learns of its inputs."""
 
+import functools
 from collections import deque
 
 from caravel.protocol.identifiers import WorkerId
@@ -13,6 +14,7 @@ from caravel.protocol.worker_messages import (
 )
 from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
+from caravel.store.runs.needs import find_need
 
 MAX_RECENT_COLLECTOR_COUNT = 2
 SAMPLE_SIZE = 8  # Of the holders, and of random workers.
@@ -40,7 +42,8 @@ class CollectorNotices:
             outbox.append((collector, JoinInputsCommitted(hints.get_summary(), task_index, [])))
         if not output.holder or hints.is_chained[task_index]:
             return
-        routes, opened_indices = hints.homes.route_output(output, self._can_collect)
+        can_collect = functools.partial(self._can_collect, hints)
+        routes, opened_indices = hints.homes.route_output(output, can_collect)
         for home, (join_index, outputs) in routes.items():
             message = JoinInputsCommitted(hints.get_summary(), join_index, list(outputs.values()))
             if not hints.groups.local_input_counts[join_index] and output.reader_count == 1:
@@ -56,7 +59,8 @@ class CollectorNotices:
         """Record a worker's choice, and tell the collector about the inputs that exist."""
         join_index, collector = message.task_index, message.collector
         if not (
-            self._can_collect(collector) and hints.homes.accept_collector(join_index, collector)
+            self._can_collect(hints, collector, join_index)
+            and hints.homes.accept_collector(join_index, collector)
         ):
             return []
         if hints.run.graph.count_inputs(join_index) > MAX_NARROW_DEGREE:
@@ -68,9 +72,11 @@ class CollectorNotices:
         size = max(message.size - sum([output.size for output in outputs]), 0)
         return [(collector, JoinInputsCommitted(hints.get_summary(), join_index, outputs, size))]
 
-    def _can_collect(self, worker_id: WorkerId) -> bool:
+    def _can_collect(self, hints: RunHints, worker_id: WorkerId, join_index: int) -> bool:
         session = self._registry.sessions.get(worker_id)
-        return session is not None and session.is_available and not session.load.is_slow
+        if session is None or not session.is_available or session.load.is_slow:
+            return False
+        return not hints.is_mixed or session.meets_need(find_need(hints.run, join_index))
 
     def _open_join(
         self, hints: RunHints, join_index: int, input_size: int, session: WorkerSession
@@ -81,7 +87,14 @@ class CollectorNotices:
         is_wide = input_count > MAX_NARROW_DEGREE
         recent_ids = list(self._recent_ids) if is_wide else []
         holder_ids = [item.holder for item in inputs[:SAMPLE_SIZE] if item.holder]
-        peers = self._registry.list_available_peers(session, recent_ids + holder_ids)
-        peers += session.group.sample_fast_sessions(WIDE_SAMPLE_SIZE if is_wide else SAMPLE_SIZE)
+        group, need = session.group, find_need(hints.run, join_index)
+        if hints.is_mixed:
+            group = self._registry.find_capable_group(need, hints.run.record.plan)
+            peers = self._registry.list_capable_sessions(need, recent_ids + holder_ids)
+            if not session.meets_need(need):
+                profile.excluded_worker_ids += (session.load.worker_id,)
+        else:
+            peers = self._registry.list_available_peers(session, recent_ids + holder_ids)
+        peers += group.sample_fast_sessions(WIDE_SAMPLE_SIZE if is_wide else SAMPLE_SIZE)
         loads = session.list_peer_loads(peers)
         return JoinOpened(hints.get_summary(), join_index, profile, loads, input_count, recent_ids)

@@ -13,6 +13,7 @@ from caravel.protocol.limits import MAX_NARROW_DEGREE, MIB
 from caravel.protocol.placement import LINK_WEIGHT, InputSummary
 from caravel.protocol.tasks import OutputReference, TaskSpec
 from caravel.store.leader.hints.groups import RunGroups
+from caravel.store.runs.needs import has_equal_workers
 from caravel.store.runs.run import ActiveRun
 
 # A narrow join with fewer bytes fetches them sooner than it could move to a collector.
@@ -84,6 +85,7 @@ class RunHomes:
                     and successor not in self.collectors
                     and (outputs := self.list_remote_inputs(successor, worker_id))
                     and self.find_home(successor) in (worker_id, None)
+                    and has_equal_workers(spec.template, run.get_template(successor))
                 ):
                     spec.sibling_outputs += outputs
             elif pending_count and not spec.successor_probability:
@@ -126,7 +128,7 @@ class RunHomes:
         return self.collectors.pop(task_index, None) if self.collectors else None
 
     def route_output(
-        self, output: OutputReference, can_collect: Callable[[WorkerId], bool]
+        self, output: OutputReference, can_collect: Callable[[WorkerId, int], bool]
     ) -> tuple[Routes, list[int]]:
         """Return the outputs that each collector should fetch now, and the joins that need one."""
         run, groups = self._run, self._groups
@@ -141,7 +143,7 @@ class RunHomes:
             group_index = groups.group_indices[join_index]
             if local_count == input_count and group_index not in self._split_group_indices:
                 continue
-            if (home := self.find_home(join_index)) and not can_collect(home):
+            if (home := self.find_home(join_index)) and not can_collect(home, join_index):
                 self.collectors.pop(join_index, None)
                 if self._homes.get(group_index) == home:
                     del self._homes[group_index]
@@ -151,8 +153,10 @@ class RunHomes:
                 is_wide = input_count > MAX_NARROW_DEGREE
                 if is_wide or input_count * output.size >= MIN_COLLECTED_SIZE:
                     opened_indices.append(join_index)
-                else:
-                    home = self._find_last_committer(join_index)
+                elif (owner := self._find_last_committer(join_index)) and can_collect(
+                    owner, join_index
+                ):
+                    home = owner
             if home is None:
                 continue
             if self.collectors.get(join_index) != home:

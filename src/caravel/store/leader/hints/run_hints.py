@@ -20,6 +20,7 @@ from caravel.protocol.worker_messages import MemoryNeed
 from caravel.store.leader.hints.groups import RunGroups
 from caravel.store.leader.hints.homes import RunHomes
 from caravel.store.leader.hints.urgency import UserBacklog, compute_urgency_key
+from caravel.store.runs.needs import is_mixed
 from caravel.store.runs.run import ActiveRun
 
 # Longer paths go first, so that a run ends evenly. A task yields one level per this many earlier
@@ -52,6 +53,7 @@ class RunHints:
         self.heights: list[int] = []  # By task index: the tasks on the longest path after it.
         self.is_chained = bytearray()  # By task index: it is the only input of its only successor.
         self.has_resource_needs = False
+        self.is_mixed = False  # See `store.leader.needs`.
         self.stages_per_task = 1 / (LOOKAHEAD_TASKS_PER_SLOT * count_pool_slots())
         self._count_pool_slots = count_pool_slots
         self._get_prior = get_prior
@@ -93,6 +95,7 @@ class RunHints:
             self.estimates.append(TaskEstimate(index, prior.duration_s, prior.output_size))
             self._template_works_s.append(0.0)
             self.has_resource_needs |= template.cpu_count > 1 or template.memory_size > 0
+            self.is_mixed |= is_mixed([template])
         self.heights += [0] * (task_count - start)
         self.groups.add_tasks(range(start, task_count))
         self.is_chained += bytes(task_count - start)

@@ -14,6 +14,7 @@ from caravel.protocol.placement import (
     is_mostly_idle,
 )
 from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.resources import Need
 from caravel.protocol.tasks import summarize_inputs
 from caravel.protocol.worker_messages import (
     CollectInputs,
@@ -226,10 +227,9 @@ class ShardHints:
         peers = session.group.list_spare_sessions(limits.LOAD_SAMPLE_SIZE)
         peers += session.group.sample_fast_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
         peers += self._registry.list_available_peers(session, holder_ids)
-        for need in sorted({(item.cpu_count, item.memory_size) for item in needs}):
-            peers += session.group.sample_capable_sessions(
-                limits.LOAD_SAMPLE_SIZE + task_count, *need
-            )
+        for size in sorted({(item.cpu_count, item.memory_size) for item in needs}):
+            group = session.group.find_subgroup(Need(session.registration.pool, (), *size))
+            peers += group.sample_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
         return peers
 
     def _get_prior(self, template: TaskTemplate) -> TaskEstimate:

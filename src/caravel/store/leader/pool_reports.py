@@ -1,0 +1,54 @@
+"""The workers of each pool, and the tasks that this shard's runs have for it."""
+
+from collections import Counter, defaultdict
+
+from caravel.protocol.client_messages import PoolInfo
+from caravel.store.leader.sessions import WorkerRegistry
+from caravel.store.runs.needs import is_mixed
+from caravel.store.state import ShardState
+
+
+def list_pools(state: ShardState, registry: WorkerRegistry) -> list[PoolInfo]:
+    """A pool stays listed after its last worker has left."""
+    task_counts = Counter(dict.fromkeys(state.pool_capacities, 0))
+    owned_counts = Counter[str | None]()  # By worker.
+    for run in state.table.runs.values():
+        assignments, run_pool = run.record.assignments, run.record.header.pool
+        owned_counts.update(run.ownership.count_tasks_by_owner())
+        if is_mixed(run.templates):
+            task_counts.update(dict.fromkeys([item.pool or run_pool for item in run.templates], 0))
+            for index, count in Counter(map(run.get_template_index, assignments)).items():
+                task_counts[run.templates[index].pool or run_pool] += count
+        else:
+            task_counts[run_pool] += len(assignments)
+    pools = defaultdict[str, PoolInfo](lambda: PoolInfo(""))
+    for worker_id, session in registry.sessions.items():
+        registration = session.registration
+        pool = pools[registration.pool]
+        pool.running_count += min(session.heartbeat.running_task_count, owned_counts[worker_id])
+        if session.is_available:
+            pool.worker_count += 1
+            pool.slot_count += registration.slot_count
+            for name, count in registration.resources:
+                pool.resources[name] = pool.resources.get(name, 0) + count
+    for name in {*pools, *task_counts}:
+        pool = pools[name]
+        pool.name, pool.running_count = name, min(pool.running_count, task_counts[name])
+        pool.ready_count = task_counts[name] - pool.running_count
+    return [pools[name] for name in sorted(pools)]
+
+
+def build_pool_metrics(pools: list[PoolInfo]) -> list[tuple[dict[str, str], dict[str, float]]]:
+    """Return `NodeMetrics.labelled_values`."""
+    metrics: list[tuple[dict[str, str], dict[str, float]]] = []
+    for pool in pools:
+        values: dict[str, float] = {
+            "pool_workers": pool.worker_count,
+            "pool_slots": pool.slot_count,
+            "pool_running_tasks": pool.running_count,
+            "pool_ready_tasks": pool.ready_count,
+        }
+        metrics.append(({"pool": pool.name}, values))
+        for name, count in pool.resources.items():
+            metrics.append(({"pool": pool.name, "resource": name}, {"pool_resources": count}))
+    return metrics
