@@ -16,6 +16,8 @@ class DamagingProxy(ThreadingHTTPServer):
     It imitates other services by dropping `dropped_headers` and replacing `response_headers`.
     """
 
+    request_queue_size = 256
+
     def __init__(self, config, dropped_headers=(), response_headers=None):
         super().__init__(("127.0.0.1", 0), _RequestHandler)
         self.upstream_address = urlsplit(config.endpoint).netloc
@@ -27,6 +29,7 @@ class DamagingProxy(ThreadingHTTPServer):
         self.pending_damage_count = 0
         self.damaged_statuses = []
         self.select_error_status = lambda method, path: None  # Refuses a request.
+        self.upload_ports = set()  # One for each connection that has carried a blob.
         self.lock = threading.Lock()
 
     def send_upstream(self, method, path, headers, body):
@@ -59,6 +62,9 @@ def open_proxy(config, **options):
 
 
 class _RequestHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
     def forward_request(self):
         body = bytearray(self.rfile.read(int(self.headers.get("Content-Length", 0))))
         if error_status := self.server.select_error_status(self.command, self.path):
@@ -69,6 +75,8 @@ class _RequestHandler(BaseHTTPRequestHandler):
         with self.server.lock:
             is_damaged = self.command == "PUT" and self.server.pending_damage_count > 0
             is_damaged &= "/probe-" not in self.path and "/owners/" not in self.path
+            if self.command == "PUT" and "X-Amz-Signature" in self.path:
+                self.server.upload_ports.add(self.client_address[1])
             self.server.pending_damage_count -= is_damaged
         if is_damaged:
             body[len(body) // 2] ^= 1

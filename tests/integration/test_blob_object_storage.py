@@ -12,14 +12,17 @@ import pytest
 
 import caravel
 from caravel.configuration.cluster_file import ObjectStorageConfig, load_cluster_config
-from caravel.protocol.blob_messages import SignUpload
+from caravel.protocol.blob_messages import SavedObject, SignUpload
 from caravel.protocol.errors import BlobTransferError, ClusterUnavailableError, ConfigurationError
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.limits import MIB
-from caravel.store.blobs import object_storage
-from caravel.store.blobs.object_storage import ObjectWriter, open_bucket
+from caravel.store.blobs.bucket_requests import BucketReader
+from caravel.store.blobs.object_storage import open_bucket
+from caravel.store.blobs.object_writer import ObjectWriter
 from caravel.store_client.blobs import client as blob_client
+from caravel.store_client.blobs import hedging
 from caravel.store_client.blobs.client import BlobClient
+from caravel.store_client.blobs.hedging import RequestHedger
 from caravel.store_client.blobs.link import MAX_SILENCE_S, BlobLink
 from caravel.transport.credentials import issue_credentials
 from tests.blob_shard import RUN_ID, generate_blob, open_blob_shard, run_in_event_loop
@@ -41,6 +44,23 @@ def s3_server(tmp_path_factory):
         server.stop()
 
 
+@pytest.fixture
+def disable_hedging(monkeypatch):
+    """A request that is late on a loaded machine would add an object."""
+    monkeypatch.setattr(hedging, "MIN_HEDGE_DELAY_S", 600.0)
+
+
+def discard_keys(shard, blob_id):
+    """As after a restart, the next read lists the blob's objects."""
+    for replica in shard.replicas:
+        replica.service._storage.keys.discard_object(blob_id)
+
+
+def open_writer(bucket, key, blob_id, data):
+    item = SavedObject(blob_id, key, len(data))
+    return ObjectWriter(BucketReader(bucket), RequestHedger(16), item)
+
+
 @caravel.task
 def repeat_bytes(data, repeat_count):
     return data * repeat_count
@@ -53,6 +73,7 @@ def wait_for_file(path):
     return os.path.basename(path).encode()
 
 
+@pytest.mark.usefixtures("disable_hedging")
 @run_in_event_loop
 async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server, monkeypatch):
     # A replica that is silent for longer counts as paused, and another one stores its part again.
@@ -71,6 +92,7 @@ async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server, monkeypatc
 
 
 @pytest.mark.parametrize("size", [100, 8 * MIB])
+@pytest.mark.usefixtures("disable_hedging")
 @run_in_event_loop
 async def test_damaged_uploads_do_not_hide_the_intact_object(tmp_path, s3_server, size):
     blob_id, data = generate_blob(size)
@@ -82,6 +104,7 @@ async def test_damaged_uploads_do_not_hide_the_intact_object(tmp_path, s3_server
         damaged_data[size // 2] ^= 1
         for name in ("0." + "0" * 16, "0." + "f" * 16, "7." + "f" * 16):
             await bucket.put_async(f"{key.rpartition('/')[0]}/{name}", bytes(damaged_data))
+        discard_keys(shard, blob_id)
         assert await asyncio.gather(*map(shard.read_blob, [blob_id] * 4)) == [data] * 4
 
 
@@ -104,6 +127,7 @@ async def test_late_deletion_by_a_lagging_replica_keeps_a_new_upload(tmp_path, s
 
 
 @pytest.mark.parametrize("size", [10, 6 * MIB])
+@pytest.mark.usefixtures("disable_hedging")
 @run_in_event_loop
 async def test_refused_upload_leaves_no_object_and_no_open_upload(tmp_path, s3_server, size):
     async with open_blob_shard(tmp_path, s3_server.config) as shard:
@@ -115,10 +139,11 @@ async def test_refused_upload_leaves_no_object_and_no_open_upload(tmp_path, s3_s
         assert not s3_server.list_keys(cluster_id)
 
 
+@pytest.mark.usefixtures("disable_hedging")
 @run_in_event_loop
 async def test_abort_closes_an_upload_that_the_server_lists_as_open(s3_server):
     blob_id, data = generate_blob(6 * MIB)
-    writer = ObjectWriter(open_bucket(s3_server.config, "aborted/0"), "key", blob_id, len(data))
+    writer = open_writer(open_bucket(s3_server.config, "aborted/0"), "key", blob_id, data)
     await writer.write_chunks([memoryview(data)[:MIB]])
     await wait_until_async(lambda: s3_server.list_open_multipart_uploads("aborted"))
     await writer.abort_blob()
@@ -211,7 +236,8 @@ async def test_worker_uploads_directly_unless_it_cannot_reach_the_bucket(
     async with open_blob_shard(tmp_path, s3_server.config) as shard:
         await shard.save_blobs({direct_id: direct_data})
         write_chunks.assert_not_called()
-        mocker.patch("urllib.request.urlopen", side_effect=ConnectionRefusedError)
+        error = BlobTransferError("no route")
+        mocker.patch("caravel.store_client.blobs.direct_upload.put_object", side_effect=error)
         await shard.save_blobs({relayed_id: relayed_data})
         write_chunks.assert_called()
         assert await shard.read_blob(direct_id) == direct_data
@@ -223,7 +249,7 @@ async def test_user_gets_no_signed_url(tmp_path, s3_server):
     async with open_blob_shard(tmp_path, s3_server.config) as shard:
         link = BlobLink(shard.addresses[0], issue_credentials(shard.config.credentials, "ada"))
         with pytest.raises(BlobTransferError, match="may not upload to the bucket"):
-            await link.send_request(SignUpload(compute_content_blob_id(b"code")), 60)
+            await link.send_request(SignUpload(compute_content_blob_id(b"code"), 4), 60)
         link.close()
 
 
@@ -250,7 +276,7 @@ SERVICE_OPTIONS = {
 
 
 @pytest.mark.parametrize("service_name", SERVICE_OPTIONS)
-@pytest.mark.parametrize("size", [100, 300_000, 6 * MIB])
+@pytest.mark.parametrize("size", [100, 300_000, 6 * MIB, 11 * MIB])
 @run_in_event_loop
 async def test_damaged_upload_is_sent_again(tmp_path, s3_server, service_name, size):
     blob_id, data = generate_blob(size)
@@ -275,18 +301,19 @@ async def test_damaged_repeat_of_an_upload_keeps_the_saved_object(tmp_path, s3_s
             assert not repeat.done()
             repeat.cancel()
             assert shard.commit_blobs([blob_id], receipts)
+            discard_keys(shard, blob_id)
             assert await shard.read_blob(blob_id, timeout_s=10) == data
 
 
 @run_in_event_loop
 async def test_repeated_multipart_upload_is_stored_once_and_not_read_back(s3_server, mocker):
     async def upload_object(key):
-        writer = ObjectWriter(open_bucket(s3_server.config, "etag/0"), key, blob_id, len(data))
+        writer = open_writer(open_bucket(s3_server.config, "etag/0"), key, blob_id, data)
         await writer.write_chunks([memoryview(data)[:700_000], memoryview(data)[700_000:]])
         await writer.commit_blob()
 
     blob_id, data = generate_blob(6 * MIB)
-    verify_object = mocker.spy(object_storage, "_verify_object")
+    verify_object = mocker.spy(BucketReader, "verify_object")
     await asyncio.gather(*map(upload_object, ["blob/1.b", "blob/2.c", "blob/2.a"]))
     verify_object.assert_not_called()
     assert s3_server.list_keys("etag") == ["blob/1.b", "blob/2.c"]
@@ -298,16 +325,20 @@ async def test_late_damaged_upload_replaces_no_object_whatever_the_etags(tmp_pat
     blob_id, data = generate_blob(size)
     with open_proxy(s3_server.config, **SERVICE_OPTIONS["has_opaque_etags"]) as proxy:
         async with open_blob_shard(tmp_path, proxy.config) as shard:
-            urls = [await item.service._storage.sign_upload(blob_id) for item in shard.replicas]
+            storages = [replica.service._storage for replica in shard.replicas]
+            urls = [(await storage.sign_upload(blob_id, size))[1].put_url for storage in storages]
             await shard.save_blobs({blob_id: data})
             for url in urls:
                 request = urllib.request.Request(url, bytes(size), method="PUT")
                 request.add_header("Content-Type", "application/octet-stream")
                 (await asyncio.to_thread(urllib.request.urlopen, request)).close()
             assert await shard.read_blob(blob_id, timeout_s=20) == data
+            discard_keys(shard, blob_id)
+            assert await shard.read_blob(blob_id, timeout_s=20) == data
 
 
 @pytest.mark.parametrize("size", [100, 300_000])
+@pytest.mark.usefixtures("disable_hedging")
 @run_in_event_loop
 async def test_upload_of_a_referenced_blob_adds_no_object(tmp_path, s3_server, size):
     blob_id, data = generate_blob(size)
@@ -325,8 +356,9 @@ async def test_duplicates_are_verified_in_ranges(tmp_path, s3_server, mocker):
     with open_proxy(s3_server.config) as proxy:
         async with open_blob_shard(tmp_path, proxy.config) as shard:
             await shard.upload_blobs({blob_id: data})
-            shard.client._next_bucket_time = math.inf  # The repeat is a multipart upload.
+            shard.client._direct_uploader.diverted_until = math.inf  # The repeat is multipart.
             await shard.save_blobs({blob_id: data})
+            discard_keys(shard, blob_id)
             send_upstream = mocker.spy(proxy, "send_upstream")
             assert await shard.read_blob(blob_id) == data
             assert max(len(content) for _, _, content in send_upstream.spy_return_list) == MIB

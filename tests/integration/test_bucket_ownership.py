@@ -97,7 +97,15 @@ def start_storage(tmp_path, s3_server, monkeypatch):
             return [link for index, link in links.items() if index != replica_index]
 
         storage = bucket_ownership.OwnedObjectStorage(
-            config, tmp_path.name, replica_index, addresses, directory, None, host, get_peer_links
+            config,
+            tmp_path.name,
+            replica_index,
+            addresses,
+            directory,
+            None,
+            host,
+            get_peer_links,
+            int,
         )
         links[replica_index] = LocalLink(storage)
         with contextlib.suppress(OSError):

@@ -5,8 +5,8 @@ from typing import Annotated
 from msgspec import Meta
 
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId
-from caravel.protocol.limits import MAX_BLOB_BATCH_COUNT
-from caravel.protocol.structs import Message
+from caravel.protocol.limits import MAX_BLOB_BATCH_COUNT, MAX_DIRECT_BUCKET_UPLOAD_SIZE
+from caravel.protocol.structs import FrozenRecord, Message
 from caravel.protocol.tasks import BlobReceipt
 
 BLOB_CHANNEL = "blob"
@@ -72,6 +72,7 @@ class SignUpload(Message):
     """Returns `SignedUpload`. Only for nodes, and only with object storage."""
 
     blob_id: CheckedBlobId
+    blob_size: Annotated[int, Meta(ge=0, le=MAX_DIRECT_BUCKET_UPLOAD_SIZE)]
 
 
 class Ping(Message):
@@ -110,6 +111,7 @@ class BucketClaim(Message):
     key: str
     start_id: str  # Random for each process.
     is_bound: bool  # Whether the replica refuses any prefix that lacks `key`.
+    swept_epoch: int | None  # None unless the replica has verified its access to the bucket.
 
 
 RequestBody = (
@@ -160,14 +162,34 @@ class RequestCollection(Message):
     swept_epoch: int = 0
 
 
+class SavedObject(FrozenRecord, frozen=True):
+    blob_id: CheckedBlobId
+    key: Annotated[str, Meta(max_length=256)]
+    size: Size
+
+
+class ObjectsSaved(Message):
+    """The bucket has verified these objects. Only from nodes, and only with object storage."""
+
+    objects: Annotated[list[SavedObject], Meta(max_length=MAX_BLOB_BATCH_COUNT)]
+    needs_forwarding: bool = False  # To the shard's other replicas.
+
+
 ClientToBlobServer = (
-    BlobRequest | WriteChunk | DataAvailable | AbortUpload | ReportCorruption | RequestCollection
+    BlobRequest
+    | WriteChunk
+    | DataAvailable
+    | AbortUpload
+    | ReportCorruption
+    | RequestCollection
+    | ObjectsSaved
 )
 
 
 class Chunk(Message):
     blob_size: Size
     data: memoryview
+    is_from_bucket: bool = False  # Its latency needs more requests in flight.
 
 
 class BlobMissing(Message):
@@ -178,9 +200,22 @@ class RelayFailed(Message):
     reason: str
 
 
+class ObjectUrls(Message):
+    put_url: str
+    deletion_url: str
+
+
+class MultipartUrls(Message):
+    part_size: int
+    part_urls: list[str]
+    completion_url: str
+    abort_url: str
+
+
 class SignedUpload(Message):
-    url: str
-    receipt: BlobReceipt  # It holds once the bucket has verified a PUT to `url`.
+    key: str
+    urls: ObjectUrls | MultipartUrls
+    receipt: BlobReceipt  # It holds once the bucket has verified the upload.
 
 
 class BlobsSaved(Message):

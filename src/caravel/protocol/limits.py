@@ -133,8 +133,9 @@ MAX_BLOB_BATCH_COUNT = 512  # Blob IDs in one request, GC entry or reference que
 MAX_BLOB_READS_PER_CONNECTION = 32
 MAX_PENDING_BLOB_UPLOADS = 8192  # Per connection. One that waits for a grant holds no data.
 MAX_UNWRITTEN_BLOB_SIZE = 16 * MIB  # Per replica; past it the replica grants no further bytes.
-MAX_CONCURRENT_BUCKET_UPLOADS = 8  # Per worker.
-MAX_DIRECT_BUCKET_UPLOAD_SIZE = 4 * GIB  # S3 takes up to 5 GB in one request.
+MAX_CONCURRENT_BUCKET_UPLOADS = 16  # Requests per worker or replica.
+MAX_CONCURRENT_BUCKET_READS = 128  # Requests per replica.
+MAX_DIRECT_BUCKET_UPLOAD_SIZE = 4 * GIB  # Its signed URLs expire.
 MAX_PENDING_BLOB_REQUEST_SIZE = 256 * MIB  # Per replica; past it the replica stops reading.
 MAX_BLOB_CACHE_SIZE = 64 * MIB
 MAX_TABLE_BLOB_SIZE = 256 * KIB  # A replica keeps a larger blob in a file of its own.
@@ -142,7 +143,7 @@ MAX_BLOB_QUEUE_LENGTH = 200_000  # Repair and GC queues; an overflow starts a fu
 MAX_BLOB_TOMBSTONE_COUNT = 32_768
 # Uploads leave this much free for the WAL and the history, so that runs can still be deleted.
 MIN_FREE_BLOB_DISK_SIZE = 256 * MIB
-MAX_CACHED_OBJECT_KEY_COUNT = 4096
+MAX_CACHED_OBJECT_KEY_COUNT = 16_384
 MAX_MULTIPART_UPLOAD_COUNT = 32  # Per replica; each buffers up to five parts.
 
 # --- Cluster directory ---

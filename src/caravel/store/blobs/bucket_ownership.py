@@ -24,11 +24,11 @@ import msgspec
 
 from caravel.configuration.cluster_file import ObjectStorageConfig
 from caravel.configuration.private_files import write_private_file
-from caravel.protocol.blob_messages import BucketClaim, DiskSpace, GetBucketClaim
-from caravel.protocol.errors import CaravelError
+from caravel.protocol.blob_messages import BucketClaim, DiskSpace
 from caravel.protocol.identifiers import BlobId
+from caravel.store.blobs.deletion_order import DeletionOrder, request_claim
 from caravel.store.blobs.host import BlobHost, LedgerView
-from caravel.store.blobs.object_storage import ObjectStorage, _translate_errors, open_bucket
+from caravel.store.blobs.object_storage import ObjectStorage, open_bucket, translate_errors
 from caravel.store.snapshot_files import HISTORY_FILE_NAME
 from caravel.store_client.blobs.link import BlobLink
 from caravel.transport.addresses import split_address
@@ -45,7 +45,6 @@ _RETRY_DELAY_S = 1.0
 _MAX_TOKEN_COUNT = 256
 _CLAIM_TIMEOUT_S = 3.0
 _CLAIM_POLL_INTERVAL_S = 0.1
-_PEER_TIMEOUT_S = 1.0
 
 
 class _Location(msgspec.Struct):
@@ -125,8 +124,11 @@ class OwnedObjectStorage(ObjectStorage):
         ledger: LedgerView,
         host: BlobHost,
         get_peer_links: Callable[[], list[BlobLink]],
+        get_swept_epoch: Callable[[], int],
     ) -> None:
-        super().__init__(open_bucket(config, shard_prefix), ledger, host)
+        super().__init__(open_bucket(config, shard_prefix), ledger, host, get_peer_links)
+        self._get_swept_epoch = get_swept_epoch
+        self._deletion_order = DeletionOrder(replica_index, get_peer_links)
         self.conflict: str | None = None
         self._owners = open_bucket(config, shard_prefix, "owners.v1")
         self._owners_url = f"s3://{config.bucket}/{self._owners.prefix}"
@@ -143,6 +145,8 @@ class OwnedObjectStorage(ObjectStorage):
         self._check_lock = asyncio.Lock()
 
     async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> dict[BlobId, str]:
+        if not tombstones or await self._deletion_order.wait_for_peers(max(tombstones.values())):
+            return {}
         # A bucket at its quota refuses the new token until a deletion has freed space.
         await self._check_ownership(needs_renewal=False)
         while self.conflict is not None:
@@ -168,7 +172,8 @@ class OwnedObjectStorage(ObjectStorage):
         """Answer a peer that compares its prefix with this replica's."""
         if self.conflict is not None:  # A running copy overwrites the token that the peer reads.
             self._has_new_references.set()
-        return BucketClaim(self._claim.key, self._start_id, self._claim.is_bound)
+        swept_epoch = self._get_swept_epoch() if self._is_prefix_verified else None
+        return BucketClaim(self._claim.key, self._start_id, self._claim.is_bound, swept_epoch)
 
     async def check_periodically(self) -> None:
         """Notice a copy that starts later."""
@@ -236,13 +241,9 @@ class OwnedObjectStorage(ObjectStorage):
 
     async def _fetch_claim(self, link: BlobLink) -> BucketClaim | None:
         """Return the peer's claim if its current process has written it under this prefix."""
-        try:
-            claim = await link.send_request(GetBucketClaim(), _PEER_TIMEOUT_S)
-        except CaravelError:
+        if (claim := await request_claim(link)) is None:
             return None
-        if not isinstance(claim, BucketClaim):
-            return None
-        with _translate_errors():
+        with translate_errors():
             token = await self._read_object(claim.key)
         return claim if token is not None and token.startswith(claim.start_id) else None
 
@@ -252,7 +253,7 @@ class OwnedObjectStorage(ObjectStorage):
 
     async def _check_ownership(self, needs_renewal: bool = True) -> None:
         async with self._check_lock:
-            with _translate_errors():
+            with translate_errors():
                 token = await self._read_object(self._claim.key)
             if token is None and not self._is_renewed and self._claim.is_bound:
                 self._refuse_location(
@@ -260,7 +261,7 @@ class OwnedObjectStorage(ObjectStorage):
                     f"{self._owners_url}; restore its [object_storage], or delete "
                     f"{self._directory / CLAIM_FILE_NAME} and restart it to give up saved blobs"
                 )
-            with _translate_errors():
+            with translate_errors():
                 location = self._claim.location
                 is_original = location is not None and location.is_same_directory(self._location)
                 if not is_original or token not in (None, *self._claim.tokens):
@@ -270,7 +271,7 @@ class OwnedObjectStorage(ObjectStorage):
                 lacks_token = token is None or not self._is_renewed
                 if lacks_token or self._has_new_references.is_set():
                     ignored_errors = () if needs_renewal and lacks_token else (OSError,)
-                    with contextlib.suppress(*ignored_errors), _translate_errors():
+                    with contextlib.suppress(*ignored_errors), translate_errors():
                         await self._renew_token(token)
                 has_conflict = await self._read_object(CONFLICT_KEY) is not None
             if not has_conflict:

@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
 from caravel.protocol.blob_messages import Chunk, DiskSpace
-from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import BlobId, is_blob_intact
 from caravel.protocol.limits import MAX_TABLE_BLOB_SIZE
 from caravel.store.blobs.files import BlobFiles, PartialFile
@@ -143,9 +142,6 @@ class DiskStorage:
 
     async def measure_disk(self) -> DiskSpace:
         return await _run_in_pool(self._read_pool, self._files.measure_disk)
-
-    async def sign_upload(self, blob_id: BlobId) -> str:
-        raise BlobTransferError("this cluster has no object storage")
 
     async def read_chunk(self, blob_id: BlobId, offset: int, size: int) -> Chunk | None:
         if offset < MAX_TABLE_BLOB_SIZE:

@@ -10,58 +10,55 @@ Each attempt has a key of its own, so a damaged one replaces no saved object.
 import asyncio
 import contextlib
 import errno
-import hashlib
+import functools
 import itertools
 import logging
 import os
-import random
 import secrets
-import time
-from collections import OrderedDict, deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from collections import OrderedDict
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path, PurePosixPath
-from typing import Any, NamedTuple
 
 import msgspec
 
 from caravel.configuration.cluster_file import ObjectStorageConfig
-from caravel.protocol.blob_messages import Chunk
+from caravel.protocol.blob_messages import Chunk, MultipartUrls, ObjectUrls, SavedObject
 from caravel.protocol.errors import BlobTransferError, ConfigurationError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import (
-    BLOB_CHUNK_SIZE,
-    MAX_CACHED_OBJECT_KEY_COUNT,
+    MAX_CONCURRENT_BUCKET_READS,
+    MAX_CONCURRENT_BUCKET_UPLOADS,
     MAX_MULTIPART_UPLOAD_COUNT,
-    MIB,
 )
 from caravel.store.blobs.host import BlobHost, LedgerView
+from caravel.store.blobs.object_keys import ObjectKeyCache
 from caravel.store.blobs.storage import FORMAT_VERSION, get_partition_name, parse_blob_names
 from caravel.store_client.blobs.bucket_upload import put_object
 from caravel.store_client.blobs.concurrency import run_pipelined
-from caravel.store_client.blobs.verification import BlobVerifier, check_blob
+from caravel.store_client.blobs.hedging import RequestHedger
+from caravel.store_client.blobs.link import BlobLink
+from caravel.store_client.blobs.verification import check_blob
 
 try:
-    from obstore import sign_async
     from obstore.exceptions import BaseError, PermissionDeniedError, UnauthenticatedError
     from obstore.store import S3Store
+
+    from caravel.store.blobs.bucket_requests import BucketReader
+    from caravel.store.blobs.bucket_requests import translate_errors as translate_errors
+    from caravel.store.blobs.bucket_signing import MIN_PART_SIZE, sign_put, start_multipart_upload
+    from caravel.store.blobs.object_writer import ObjectWriter
 except ImportError as error:
     raise ConfigurationError(
-        "[object_storage] needs obstore; run `pip install 'caravel-engine[s3]'`"
+        "[object_storage] needs obstore and botocore; run `pip install 'caravel-engine[s3]'`"
     ) from error
 
 logger = logging.getLogger(__name__)
 
 _CONCURRENT_REQUEST_COUNT = 16
-_MIN_PART_SIZE = 5 * MIB  # S3's limits on a multipart upload.
-_MAX_PART_COUNT = 10_000
-_CONCURRENT_PART_COUNT = 4
-_URL_LIFETIME = timedelta(minutes=10)
-# obstore's timeout covers a whole request. The repeat of a failed multipart upload gets
-# the longer one, which allows its concurrent parts 0.1 MB/s in all.
-_REQUEST_TIMEOUT = timedelta(seconds=30)
-_SLOW_PART_TIMEOUT = timedelta(minutes=5)
-_PUT_RETRY_DELAYS_S = (0.05, 0.2, 0.8)  # S3 answers some requests of a healthy bucket with 503.
+_REQUEST_TIMEOUT = timedelta(seconds=30)  # obstore's timeout covers a whole request.
+_MAX_SINGLE_PUT_SIZE = 2 * MIN_PART_SIZE  # A multipart upload takes two more round trips.
+_MAX_SELECTION_COUNT = 4096
 # A longer queue would be served after its senders have timed out and sent the same blobs again.
 _MAX_QUEUED_BLOB_COUNT = 256
 _PROBE_INTERVAL_S = 1.0
@@ -71,12 +68,6 @@ _PROBE_DATA = b"caravel"
 class _AccessKey(msgspec.Struct, forbid_unknown_fields=True):
     access_key_id: str
     secret_access_key: str
-
-
-class _StoredObject(NamedTuple):
-    gc_epoch: int
-    key: str
-    size: int
 
 
 @contextlib.contextmanager
@@ -116,200 +107,29 @@ def open_bucket(
     )
 
 
-@_hide_aws_variables()
-def _replace_timeout(bucket: S3Store, timeout: timedelta) -> S3Store:
-    options = (bucket.client_options or {}).copy()
-    options["timeout"] = timeout
-    return S3Store(
-        prefix=bucket.prefix,
-        config=bucket.config,
-        client_options=options,
-        retry_config=bucket.retry_config,
-    )
-
-
-@contextlib.contextmanager
-def _translate_errors() -> Iterator[None]:
-    try:
-        yield
-    except (BaseError, OSError, BlobTransferError) as error:
-        summary = str(error).partition("\n\nDebug source")[0]
-        raise OSError(errno.EIO, f"object storage failed: {summary:.1000}") from error
-
-
-async def _verify_object(bucket: S3Store, key: str, blob_id: BlobId, size: int) -> None:
-    """Read in ranges, so that no request's duration grows with `size`."""
-    verifier = BlobVerifier(blob_id)
-
-    async def read_range(start: int) -> memoryview:
-        end = min(start + BLOB_CHUNK_SIZE, size)
-        return memoryview(await bucket.get_range_async(key, start=start, end=end))
-
-    async def add_chunk(data: memoryview) -> None:
-        verifier.add_chunk(data)
-
-    offsets = range(0, size, BLOB_CHUNK_SIZE)
-    await run_pipelined(read_range, offsets, _CONCURRENT_PART_COUNT, add_chunk)
-    if not verifier.is_intact():
-        raise BlobTransferError(f"the upload of {key=} was damaged on its way to the bucket")
-
-
-async def _verify_upload(bucket: S3Store, key: str, blob_id: BlobId, size: int) -> None:
-    """Read a new object back, and delete it unless it is intact."""
-    try:
-        if (stored_size := (await bucket.head_async(key))["size"]) != size:
-            raise BlobTransferError(f"the upload of {key=} has {stored_size=}, not {size=}")
-        await _verify_object(bucket, key, blob_id, size)
-    except BaseException:
-        await bucket.delete_async(key)
-        raise
-
-
-async def _find_intact_object(
-    bucket: S3Store, blob_id: BlobId, stored_objects: Sequence[_StoredObject]
-) -> _StoredObject:
-    for stored_object in stored_objects:
-        with contextlib.suppress(BlobTransferError, FileNotFoundError):
-            await _verify_object(bucket, stored_object.key, blob_id, stored_object.size)
-            return stored_object
-    raise BlobTransferError(f"every object of blob_id={blob_id.hex()} is damaged")
-
-
-async def _delete_duplicates(bucket: S3Store, key: str, etag: str) -> None:
-    """Keep the intact object with the greatest key, which no concurrent call deletes."""
-    path = PurePosixPath(key)
-    intact_keys = sorted(
-        metadata["path"]
-        for metadata in await bucket.list(str(path.parent)).collect_async()
-        if PurePosixPath(metadata["path"]).stem == path.stem and _get_etag(metadata) == etag
-    )
-    for duplicate_key in intact_keys[:-1]:
-        await bucket.delete_async(duplicate_key)
-
-
-def _get_etag(metadata: Mapping[str, Any]) -> str:
-    return str(metadata["e_tag"]).strip('"')
-
-
-class _MultipartChecksum:
-    """S3's ETag of a multipart upload: the MD5 digest of its parts' digests, and their count."""
-
-    def __init__(self, part_size: int) -> None:
-        self._part_size = part_size
-        self._parts: list[hashlib._Hash] = []
-        self._free_size = 0  # In the last part.
-
-    def add_chunk(self, data: memoryview) -> None:
-        while data:
-            if self._free_size == 0:
-                self._parts.append(hashlib.md5(usedforsecurity=False))
-                self._free_size = self._part_size
-            size = min(len(data), self._free_size)
-            self._parts[-1].update(data[:size])
-            data, self._free_size = data[size:], self._free_size - size
-
-    def compute_etag(self) -> str:
-        digests = b"".join(part.digest() for part in self._parts)
-        return f"{hashlib.md5(digests, usedforsecurity=False).hexdigest()}-{len(self._parts)}"
-
-
-class ObjectWriter:
-    """Streams one multipart upload. obstore aborts the upload when its input raises.
-
-    Some services store a damaged part despite its signed hash. `key` must therefore be unique, so
-    that such an object replaces no other and can be deleted.
-    """
+class ObjectStorage:
+    """A `BlobStorage`. It needs listings that include every completed write, as S3's do."""
 
     def __init__(
         self,
         bucket: S3Store,
-        key: str,
-        blob_id: BlobId,
-        blob_size: int,
-        verify_access: Callable[[], Awaitable[None]] | None = None,
+        ledger: LedgerView,
+        host: BlobHost,
+        get_peer_links: Callable[[], list[BlobLink]],
     ) -> None:
-        self._blob_id = blob_id
-        self._blob_size = blob_size
-        self._verify_access = verify_access
-        self._part_size = max(_MIN_PART_SIZE, blob_size // _MAX_PART_COUNT + 1)
-        self._checksum = _MultipartChecksum(self._part_size)
-        self._verifier = BlobVerifier(blob_id)
-        self._chunks: asyncio.Queue[memoryview | None] = asyncio.Queue()  # None ends the input.
-        self._is_verified = False
-        self.task = asyncio.create_task(self._upload_object(bucket, key))
-
-    def read_range(self, offset: int, size: int) -> bytes:
-        raise BlobTransferError("replicas that share object storage relay no blob")
-
-    async def write_chunks(self, chunks: list[memoryview]) -> None:
-        for data in chunks:
-            self._verifier.add_chunk(data)
-            self._chunks.put_nowait(data)
-        consumed = asyncio.create_task(self._chunks.join())
-        try:
-            await asyncio.wait([consumed, self.task], return_when=asyncio.FIRST_COMPLETED)
-        finally:
-            consumed.cancel()
-        if self.task.done():
-            await self._wait_for_upload()
-
-    async def commit_blob(self) -> None:
-        self._verifier.check_digest()
-        self._is_verified = True
-        self._chunks.put_nowait(None)
-        await self._wait_for_upload()
-
-    async def abort_blob(self) -> None:
-        self._chunks.put_nowait(None)
-
-    async def _wait_for_upload(self) -> None:
-        if (error := await asyncio.shield(self.task)) is not None:
-            raise error
-
-    async def _upload_object(self, bucket: S3Store, key: str) -> Exception | None:
-        try:
-            if self._verify_access is not None:
-                await self._verify_access()
-            with _translate_errors():
-                result = await bucket.put_async(
-                    key,
-                    self._iterate_chunks(),
-                    use_multipart=True,
-                    chunk_size=self._part_size,
-                    max_concurrency=_CONCURRENT_PART_COUNT,
-                )
-                if _get_etag(result) == (etag := self._checksum.compute_etag()):
-                    await _delete_duplicates(bucket, key, etag)
-                else:
-                    await _verify_upload(bucket, key, self._blob_id, self._blob_size)
-        except OSError as error:
-            return error
-        return None
-
-    async def _iterate_chunks(self) -> AsyncIterator[memoryview]:
-        while (data := await self._chunks.get()) is not None:
-            await asyncio.to_thread(self._checksum.add_chunk, data)
-            self._chunks.task_done()
-            yield data
-        if not self._is_verified:
-            raise BlobTransferError("the upload was aborted")
-
-
-class ObjectStorage:
-    """A `BlobStorage`. It needs listings that include every completed write, as S3's do."""
-
-    def __init__(self, bucket: S3Store, ledger: LedgerView, host: BlobHost) -> None:
+        self.keys = ObjectKeyCache(get_peer_links)
         self.access_problem: str | None = None  # The bucket refuses the key, or hides objects.
         self._bucket = bucket
+        self._reader = BucketReader(bucket)
+        self._hedger = RequestHedger(MAX_CONCURRENT_BUCKET_UPLOADS)
+        # Separate, so that neither a worker nor a deletion waits for this replica's own uploads.
+        self._signing_hedger = RequestHedger(MAX_CONCURRENT_BUCKET_READS)
+        self._deletion_hedger = RequestHedger(_CONCURRENT_REQUEST_COUNT)
         self._probe: asyncio.Task[OSError | None] | None = None
         self._queued_blob_count = 0
-        self._timed_out_ids: deque[BlobId] = deque(maxlen=MAX_CACHED_OBJECT_KEY_COUNT)
         self._ledger = ledger
         self._host = host
-        self._recent_objects: OrderedDict[BlobId, _StoredObject] = OrderedDict()
-        self._selections: OrderedDict[tuple[_StoredObject, ...], asyncio.Task[_StoredObject]] = (
-            OrderedDict()
-        )
+        self._selections = OrderedDict[tuple[SavedObject, ...], asyncio.Task[SavedObject]]()
         self._uploads: set[asyncio.Task[Exception | None]] = set()
 
     async def find_durable_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
@@ -323,7 +143,7 @@ class ObjectStorage:
         # An unreferenced blob's object may be awaiting the deletion of an applied epoch.
         if referenced_ids := list(self._host.find_referenced_blobs(blob_ids)):
             await self.verify_access()
-            with _translate_errors():
+            with translate_errors():
                 await run_pipelined(check_blob, referenced_ids, _CONCURRENT_REQUEST_COUNT)
         return durable_ids
 
@@ -348,13 +168,13 @@ class ObjectStorage:
         prefix = f"probe-{secrets.token_hex(8)}"
         key = f"{prefix}/object"
         try:
-            with _translate_errors():
+            with translate_errors():
                 await self._bucket.put_async(key, _PROBE_DATA)
         except OSError as error:
             await self._check_access_key(key)
             return error
         try:
-            with _translate_errors():
+            with translate_errors():
                 keys = [item["path"] for item in await self._bucket.list(prefix).collect_async()]
                 data = bytes(await (await self._bucket.get_async(key)).bytes_async())
                 if (keys, data) != ([key], _PROBE_DATA):
@@ -375,7 +195,7 @@ class ObjectStorage:
     async def _check_access_key(self, key: str) -> None:
         """A bucket that is down, or that refuses only writes, is no fault of this replica."""
         try:
-            with _translate_errors():
+            with translate_errors():
                 await self._bucket.get_async(key)
         except OSError as error:
             if isinstance(error.__cause__, PermissionDeniedError | UnauthenticatedError):
@@ -384,12 +204,11 @@ class ObjectStorage:
                 )
 
     async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
+        saved_objects: list[SavedObject] = []
+
         async def write_blob(blob_id: BlobId) -> None:
-            for delay_s in _PUT_RETRY_DELAYS_S:
-                with contextlib.suppress(BlobTransferError):
-                    return await self._put_blob(blob_id, blobs[blob_id])
-                await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
-            await self._put_blob(blob_id, blobs[blob_id])
+            request = functools.partial(self._put_blob, blob_id, blobs[blob_id])
+            saved_objects.append(await self._hedger.run_request(request, len(blobs[blob_id])))
 
         for blob_id, data in blobs.items():
             check_blob(blob_id, data)
@@ -401,17 +220,18 @@ class ObjectStorage:
             )
         self._queued_blob_count += len(blob_ids)
         try:
-            with _translate_errors():
+            with translate_errors():
                 await run_pipelined(write_blob, blob_ids, _CONCURRENT_REQUEST_COUNT)
         finally:
             self._queued_blob_count -= len(blob_ids)
+            self.keys.add_objects(saved_objects, needs_forwarding=True)
 
-    async def _put_blob(self, blob_id: BlobId, data: memoryview) -> None:
+    async def _put_blob(self, blob_id: BlobId, data: memoryview) -> SavedObject:
         # obstore cannot send `Content-MD5`, the one checksum that every service verifies.
-        key = self._build_key(blob_id)
-        url = await sign_async(self._bucket, "PUT", key, _URL_LIFETIME)
-        if not await put_object(url, blob_id, data):
-            await _verify_upload(self._bucket, key, blob_id, len(data))
+        item = SavedObject(blob_id, self._build_key(blob_id), len(data))
+        if not await put_object(await sign_put(self._bucket, item.key), blob_id, data):
+            await self._reader.verify_upload(item)
+        return item
 
     def open_writer(self, blob_id: BlobId, blob_size: int) -> ObjectWriter:
         if len(self._uploads) >= MAX_MULTIPART_UPLOAD_COUNT:
@@ -419,58 +239,61 @@ class ObjectStorage:
                 f"object storage is busy with max_upload_count={MAX_MULTIPART_UPLOAD_COUNT} "
                 "uploads; try again"
             )
-        key = self._build_key(blob_id)
-        is_repeat, start_time = blob_id in self._timed_out_ids, time.monotonic()
-        bucket = _replace_timeout(self._bucket, _SLOW_PART_TIMEOUT) if is_repeat else self._bucket
-        writer = ObjectWriter(bucket, key, blob_id, blob_size, self.verify_access)
+        item = SavedObject(blob_id, self._build_key(blob_id), blob_size)
+        writer = ObjectWriter(self._reader, self._hedger, item, self.verify_access)
 
-        def record_timeout(task: asyncio.Task[Exception | None]) -> None:
-            is_failed = not task.cancelled() and (task.exception() or task.result())
-            if is_failed and time.monotonic() - start_time > _REQUEST_TIMEOUT.total_seconds():
-                self._timed_out_ids.append(blob_id)
+        def finish_upload(task: asyncio.Task[Exception | None]) -> None:
+            self._uploads.remove(task)
+            if not task.cancelled() and task.result() is None:
+                self.keys.add_objects([item], needs_forwarding=True)
 
-        writer.task.add_done_callback(record_timeout)
         self._uploads.add(writer.task)
-        writer.task.add_done_callback(self._uploads.discard)
+        writer.task.add_done_callback(finish_upload)
         return writer
 
-    async def sign_upload(self, blob_id: BlobId) -> str:
+    async def sign_upload(
+        self, blob_id: BlobId, size: int
+    ) -> tuple[str, ObjectUrls | MultipartUrls]:
+        """Return a new key, and the URLs that save the blob there."""
         await self.verify_access()
-        with _translate_errors():
-            return await sign_async(self._bucket, "PUT", self._build_key(blob_id), _URL_LIFETIME)
+        key = self._build_key(blob_id)
+        with translate_errors():
+            if size <= _MAX_SINGLE_PUT_SIZE:
+                return key, await sign_put(self._bucket, key)
+            return key, await start_multipart_upload(self._bucket, key, size, self._signing_hedger)
 
     async def read_chunk(self, blob_id: BlobId, offset: int, size: int) -> Chunk | None:
-        with _translate_errors():
-            # Each read looks its object up once, so a key that was deleted is not used again.
-            stored_object = self._recent_objects.get(blob_id) if offset else None
-            stored_object = stored_object or await self._find_readable_object(blob_id)
-            if stored_object is None:
-                return None
-            key, blob_size = stored_object.key, stored_object.size
-            if offset >= blob_size:
-                return Chunk(blob_size, memoryview(b""))
-            end = min(blob_size, offset + size)
-            data = await self._bucket.get_range_async(key, start=offset, end=end)
-            return Chunk(blob_size, memoryview(data))
+        async def read_object(item: SavedObject) -> Chunk:
+            data = await self._reader.read_range(item, offset, size)
+            return Chunk(item.size, data, is_from_bucket=True)
+
+        with translate_errors():
+            if (item := self.keys.get_object(blob_id)) is not None:
+                with contextlib.suppress(FileNotFoundError):
+                    return await read_object(item)
+                self.keys.discard_object(blob_id)
+            item = await self._find_readable_object(blob_id)
+            return None if item is None else await read_object(item)
 
     async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> dict[BlobId, str]:
         errors: dict[BlobId, str] = {}
 
         async def delete_blob(blob_id: BlobId) -> None:
-            for stored_object in await self._list_objects(blob_id):
-                if stored_object.gc_epoch < tombstones[blob_id]:
+            for item in await self._list_objects(blob_id):
+                if _get_gc_epoch(item) < tombstones[blob_id]:
+                    request = functools.partial(self._bucket.delete_async, item.key)
                     try:
-                        await self._bucket.delete_async(stored_object.key)
+                        await self._deletion_hedger.run_request(request, 0)
                     except (BaseError, OSError) as error:
                         errors[blob_id] = f"{error!s:.300}"
 
-        with _translate_errors():
+        with translate_errors():
             await run_pipelined(delete_blob, list(tombstones), _CONCURRENT_REQUEST_COUNT)
         return errors
 
     async def list_partition(self, partition_index: int) -> list[BlobId]:
         names: set[str] = set()
-        with _translate_errors():
+        with translate_errors():
             async for page in self._bucket.list(f"{partition_index:02x}"):
                 key_parts = (metadata["path"].split("/") for metadata in page)
                 names.update(parts[1] for parts in key_parts if len(parts) == 3)
@@ -479,38 +302,36 @@ class ObjectStorage:
     def _build_key(self, blob_id: BlobId) -> str:
         return f"{_build_key_prefix(blob_id)}/{self._ledger.gc_epoch}.{secrets.token_hex(8)}"
 
-    async def _find_readable_object(self, blob_id: BlobId) -> _StoredObject | None:
-        stored_objects = tuple(sorted(await self._list_objects(blob_id), reverse=True))
-        if not stored_objects:
+    async def _find_readable_object(self, blob_id: BlobId) -> SavedObject | None:
+        items = await self._list_objects(blob_id)
+        if not items:
             return None
-        stored_object = await self._select_object(blob_id, stored_objects)
-        if stored_object.size > BLOB_CHUNK_SIZE:
-            self._recent_objects[blob_id] = stored_object
-            if len(self._recent_objects) > MAX_CACHED_OBJECT_KEY_COUNT:
-                self._recent_objects.popitem(last=False)
-        return stored_object
+        items.sort(key=lambda item: (_get_gc_epoch(item), item.key), reverse=True)
+        item = items[0] if len(items) == 1 else await self._select_object(blob_id, tuple(items))
+        self.keys.add_objects([item])
+        return item
 
-    async def _select_object(
-        self, blob_id: BlobId, stored_objects: tuple[_StoredObject, ...]
-    ) -> _StoredObject:
+    async def _select_object(self, blob_id: BlobId, items: tuple[SavedObject, ...]) -> SavedObject:
         """Skip the damaged uploads beside the intact one. Not every service's ETags differ."""
-        if len(stored_objects) == 1:
-            return stored_objects[0]
-        task = self._selections.get(stored_objects)
+        task = self._selections.get(items)
         if task is None or (task.done() and task.exception()):
-            task = asyncio.create_task(_find_intact_object(self._bucket, blob_id, stored_objects))
-            self._selections[stored_objects] = task
-            if len(self._selections) > MAX_CACHED_OBJECT_KEY_COUNT:
+            task = asyncio.create_task(self._reader.find_intact_object(blob_id, items))
+            self._selections[items] = task
+            if len(self._selections) > _MAX_SELECTION_COUNT:
                 self._selections.popitem(last=False)
         return await asyncio.shield(task)  # A large blob can outlast its reader's timeout.
 
-    async def _list_objects(self, blob_id: BlobId) -> list[_StoredObject]:
+    async def _list_objects(self, blob_id: BlobId) -> list[SavedObject]:
         return [
-            _StoredObject(int(epoch_text), metadata["path"], metadata["size"])
-            for metadata in await self._bucket.list(_build_key_prefix(blob_id)).collect_async()
-            if (epoch_text := PurePosixPath(metadata["path"]).stem).isdecimal()
+            SavedObject(blob_id, metadata["path"], metadata["size"])
+            for metadata in await self._reader.list_objects(_build_key_prefix(blob_id))
+            if PurePosixPath(metadata["path"]).stem.isdecimal()
             and PurePosixPath(metadata["path"]).parent.name == blob_id.hex()
         ]
+
+
+def _get_gc_epoch(item: SavedObject) -> int:
+    return int(PurePosixPath(item.key).stem)
 
 
 def _build_key_prefix(blob_id: BlobId) -> str:

@@ -9,7 +9,7 @@ import struct
 from collections import deque
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from caravel.protocol import blob_messages as messages
 from caravel.protocol import limits
@@ -32,6 +32,9 @@ from caravel.transport.connection import Connection
 from caravel.transport.credentials import Principal
 from caravel.transport.handshake import get_shard_channel
 from caravel.transport.listener import Listener
+
+if TYPE_CHECKING:
+    from caravel.store.blobs.bucket_ownership import OwnedObjectStorage
 
 _KEEP_ALIVE_INTERVAL_S = 0.15
 # Storage that hangs must not hold a client, through keep-alives, that other replicas could serve.
@@ -82,9 +85,9 @@ class BlobServer:
         failures: FailureLog,
         scheduler: LinkScheduler,
         get_peer_links: Callable[[], list[BlobLink]],
-        report_bucket_claim: Callable[[], messages.BucketClaim] | None,
+        bucket_storage: "OwnedObjectStorage | None",
     ) -> None:
-        self._report_bucket_claim = report_bucket_claim
+        self._bucket_storage = bucket_storage
         self._scheduler = scheduler
         self._get_peer_links = get_peer_links
         self._failures = failures
@@ -142,6 +145,9 @@ class BlobServer:
                 task.cancel()
         elif isinstance(message, messages.ReportCorruption):
             self._reader.report_corruption(message.blob_id)
+        elif isinstance(message, messages.ObjectsSaved):
+            if principal.role == "node" and self._bucket_storage is not None:
+                self._bucket_storage.keys.add_objects(message.objects, message.needs_forwarding)
         elif principal.role == "node":
             self._collector.handle_request(message)
 
@@ -211,9 +217,9 @@ class BlobServer:
                 raise BlobTransferError(f"role={principal.role!r} may not measure the disk")
             return await self._storage.measure_disk()
         if isinstance(body, messages.GetBucketClaim):
-            if principal.role != "node" or self._report_bucket_claim is None:
+            if principal.role != "node" or self._bucket_storage is None:
                 raise BlobTransferError(f"there is no bucket claim for role={principal.role!r}")
-            return self._report_bucket_claim()
+            return self._bucket_storage.report_claim()
         if isinstance(body, messages.RelayBlob):
             _check_write_permission(principal, [body.blob_id])
             return await self._relay_blob(session, body)
@@ -244,11 +250,13 @@ class BlobServer:
             return session.confirm_blobs(blob_ids, receipt)
         if isinstance(body, messages.SignUpload):
             # A replica cannot verify these bytes, and runs share a user's code and literals.
-            if principal.role != "node":
+            if principal.role != "node" or self._bucket_storage is None:
                 raise BlobTransferError(f"role={principal.role!r} may not upload to the bucket")
             if durable_ids := await self._storage.find_durable_blobs([body.blob_id]):
                 return messages.BlobsSaved(durable_ids, receipt)
-            return messages.SignedUpload(await self._storage.sign_upload(body.blob_id), receipt)
+            self._collector.add_unclaimed([body.blob_id])
+            key, urls = await self._bucket_storage.sign_upload(body.blob_id, body.blob_size)
+            return messages.SignedUpload(key, urls, receipt)
         _check_write_permission(principal, [body.blob_id])
         await self._receive_blob(session, body)
         return session.confirm_blobs([body.blob_id], receipt)

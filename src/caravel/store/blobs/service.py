@@ -109,6 +109,7 @@ class BlobService:
                 ledger,
                 host,
                 self._get_peer_links,
+                lambda: self._sweeper.swept_epoch,
             )
         self._reader = BlobReader(self._storage, host, self._handle_corruption)
         if self._repairer is not None:
@@ -134,7 +135,7 @@ class BlobService:
             self._failures,
             self._scheduler,
             self._get_peer_links,
-            self._bucket_storage.report_claim if self._bucket_storage else None,
+            self._bucket_storage,
         )
         self._cleanup.callback(self._links.close)
         self._cleanup.callback(server.close)
@@ -226,6 +227,8 @@ class BlobService:
         logger.warning("a read of blob_id=%s failed verification", blob_id.hex())
         if self._repairer is not None:
             self._repairer.add_suspected(blob_id)
+        if self._bucket_storage is not None:
+            self._bucket_storage.keys.discard_object(blob_id)
 
     def _handle_deleted(self, blob_ids: list[BlobId]) -> None:
         self._reader.evict_blobs(blob_ids)

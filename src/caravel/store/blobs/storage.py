@@ -61,9 +61,6 @@ class BlobStorage(Protocol):
 
     async def measure_disk(self) -> DiskSpace: ...
 
-    async def sign_upload(self, blob_id: BlobId) -> str:
-        """Return a URL at which a PUT request saves the blob."""
-
     async def read_chunk(self, blob_id: BlobId, offset: int, size: int) -> Chunk | None: ...
 
     async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> dict[BlobId, str]:

@@ -4,15 +4,12 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
-import logging
-import math
 import random
-import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
-from caravel.protocol.blob_messages import BlobsSaved, RequestCollection, SignedUpload, SignUpload
+from caravel.protocol.blob_messages import RequestCollection
 from caravel.protocol.blob_pins import find_blob_shard
 from caravel.protocol.blob_stripes import list_stripes, split_blob_id
 from caravel.protocol.errors import (
@@ -42,7 +39,8 @@ from caravel.store_client.blobs.sending import (
 from caravel.store_client.blobs.striped_download import read_stripes
 from caravel.transport.credentials import Credentials
 
-logger = logging.getLogger(__name__)
+if TYPE_CHECKING:
+    from caravel.store_client.blobs.direct_upload import DirectUploader
 
 ResultT = TypeVar("ResultT")
 
@@ -55,7 +53,6 @@ _INITIAL_SILENCE_TIMEOUT_S = 0.5
 _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
 _FULL_DISK_POLL_INTERVAL_S = 0.1
-_MAX_BUCKET_RETRY_DELAY_S = 3600.0
 _BUCKET_WINDOW_PART_COUNT = 8
 _MAX_LAG_COUNT = 4096
 _MAX_READ_TOKEN_COUNT = 100_000  # A blob whose token was dropped is uploaded again.
@@ -80,8 +77,7 @@ class BlobClient:
         self._links = LinkPool(credentials)
         self._uses_object_storage = False
         self._streaming_size = 0  # Of all unfinished uploads, which share this machine's link.
-        self._next_bucket_time = 0.0 if credentials.principal.role == "node" else math.inf
-        self._bucket_retry_delay_s = _MAX_RETRY_DELAY_S
+        self._is_node = credentials.principal.role == "node"
         # A batch that waits here costs nothing if its caller times out, unlike one that was sent.
         self._bucket_batch_slots = defaultdict[int, asyncio.Semaphore](  # By shard index.
             lambda: asyncio.Semaphore(_BUCKET_WINDOW_PART_COUNT)
@@ -281,34 +277,21 @@ class BlobClient:
         self, part: UploadPart, link: BlobLink, silence_timeout_s: float
     ) -> BlobReceipt:
         if (
-            isinstance(part, BufferSource)
+            self._is_node
+            and isinstance(part, BufferSource)
             and is_output_blob(part.blob_id)
             and part.blob_size <= MAX_DIRECT_BUCKET_UPLOAD_SIZE
-            and time.monotonic() >= self._next_bucket_time
         ):
-            result = await link.send_request(SignUpload(part.blob_id), silence_timeout_s)
-            if isinstance(result, BlobsSaved) or (
-                isinstance(result, SignedUpload) and await self._put_object(result.url, part)
-            ):
-                return result.receipt
+            return await self._direct_uploader.upload_output(part, link, silence_timeout_s)
         upload = ReplicaUpload(link, silence_timeout_s, is_sole_recipient=True)
         return await upload.send_parts([part])
 
-    async def _put_object(self, url: str, source: BufferSource) -> bool:
+    @functools.cached_property
+    def _direct_uploader(self) -> "DirectUploader":
         # Imported here because most clusters need no HTTP client.
-        from caravel.store_client.blobs.bucket_upload import put_object
+        from caravel.store_client.blobs.direct_upload import DirectUploader
 
-        try:
-            if not await put_object(url, source.blob_id, source.data):
-                raise BlobTransferError("the bucket's ETag is not the MD5 digest of the upload")
-        except BlobTransferError as error:
-            if (now := time.monotonic()) >= self._next_bucket_time:
-                delay_s = min(8 * self._bucket_retry_delay_s, _MAX_BUCKET_RETRY_DELAY_S)
-                self._next_bucket_time, self._bucket_retry_delay_s = now + delay_s, delay_s
-                logger.warning("%s; uploads use the replicas for delay_s=%.0f", error, delay_s)
-            return False
-        self._bucket_retry_delay_s = _MAX_RETRY_DELAY_S
-        return True
+        return DirectUploader()
 
     async def _upload_to_majority(
         self,

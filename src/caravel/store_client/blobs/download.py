@@ -19,6 +19,7 @@ from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.limits import (
     BLOB_CHUNK_SIZE,
     BLOB_WINDOW_CHUNK_COUNT,
+    MAX_BLOB_READS_PER_CONNECTION,
 )
 from caravel.store_client.blobs.concurrency import run_pipelined
 from caravel.store_client.blobs.link import BlobLink
@@ -100,7 +101,9 @@ class ReplicaDownload:
 
         await consume_chunk(first_chunk)
         if offsets := range(BLOB_CHUNK_SIZE, first_chunk.blob_size, BLOB_CHUNK_SIZE):
-            await run_pipelined(self.read_chunk, offsets, BLOB_WINDOW_CHUNK_COUNT, consume_chunk)
+            is_distant = first_chunk.is_from_bucket
+            window_size = MAX_BLOB_READS_PER_CONNECTION if is_distant else BLOB_WINDOW_CHUNK_COUNT
+            await run_pipelined(self.read_chunk, offsets, window_size, consume_chunk)
         if not verifier.is_intact():
             raise self._report_corruption()
 
