@@ -52,6 +52,7 @@ if TYPE_CHECKING:
         SharedGeneratorError,
         SignatureError,
     )
+    from caravel.protocol.failure_values import TaskFailure
     from caravel.protocol.usage_messages import UserUsage
     from caravel.task_io.atomic_files import write_atomically
 
@@ -89,6 +90,7 @@ __all__ = [
     "SerializationError",
     "SharedGeneratorError",
     "SignatureError",
+    "TaskFailure",
     "TaskInfo",
     "TaskLog",
     "TimeReport",
@@ -117,6 +119,7 @@ _MODULE_NAMES = {
     "RunInfo": "caravel.protocol.client_messages",
     "RunStatus": "caravel.protocol.client_messages",
     "RunningTask": "caravel.protocol.client_messages",
+    "TaskFailure": "caravel.protocol.failure_values",
     "TaskInfo": "caravel.protocol.client_messages",
     "TaskLog": "caravel.protocol.client_messages",
     "TimeReport": "caravel.client.time_report",

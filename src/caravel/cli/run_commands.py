@@ -285,6 +285,10 @@ def _exit_if_failed(run: Run[Any], info: RunInfo, deadline: Deadline) -> None:
         with exit_after_deadline(deadline, problem, FAILED_EXIT_CODE):
             print_text(describe_run_failures(run, info), is_error=True)
         raise SystemExit(FAILED_EXIT_CODE)
+    if info.failed_count:
+        from caravel.client.results import describe_allowed_failures
+
+        print_text(describe_allowed_failures(info), is_error=True)
 
 
 def _print_run_status(info: RunInfo, as_json: bool) -> None:

@@ -115,6 +115,8 @@ def show_status(run_id: str, cluster_file: Path | None, as_json: bool) -> None:
         print_text(f"\nNot moving: {info.stall_reason}")
     if info.failure:
         print_text(f"\n{failure_text}")
+    elif info.failed_count:
+        print_text(f"\nAllowed failures: {info.failed_count}; see `caravel failures {info.id}`")
 
 
 @run_argument

@@ -64,6 +64,8 @@ class DownloadedResult:
             )
         if self.failures:
             raise build_run_failed_error(self.result, self.failures, self.loader)
+        if self.result.info.failed_count:
+            warnings.warn(describe_allowed_failures(self.result.info), RuntimeWarning, stacklevel=4)
 
     def _deserialize_outputs(self, metadata: bytes) -> dict[int, Any]:
         load_value = self.loader.load_value
@@ -138,6 +140,14 @@ def build_run_failed_error(
     return error
 
 
+def describe_allowed_failures(info: RunInfo) -> str:
+    return (
+        f"run {info.id} completed, but {info.failed_count} of its {info.task_count} tasks failed "
+        f"with allow_failure=True; `caravel failures {info.id}` lists them, and `caravel retry "
+        f"{info.id}` repeats them"
+    )
+
+
 def describe_failures(
     info: RunInfo, failures: Sequence[RunFailure], task_key: str | None = None
 ) -> str:
@@ -164,8 +174,9 @@ def describe_failure(run_id: RunId, run_failure: RunFailure, task_key: str | Non
     if run_failure.task_index is None:
         return escape_control_characters(f"run {run_id} failed ({failure.kind}): {failure.message}")
     key_text = "" if task_key is None else f"key={task_key}, "
+    verb = "allowed a failure" if run_failure.is_allowed else "failed"
     lines = [
-        f"run {run_id} failed in task {run_failure.task_name} ({key_text}"
+        f"run {run_id} {verb} in task {run_failure.task_name} ({key_text}"
         f"task_index={run_failure.task_index}, attempts={run_failure.attempt_count}): "
         f"{failure.type_name}: {failure.message}"
     ]

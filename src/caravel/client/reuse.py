@@ -67,6 +67,9 @@ class _SourceSignatures:
         # Of another user's run, only the code and arguments that the new graph has too are known.
         if is_redacted := is_content_blob(tasks[0].arguments):
             blobs |= {compute_content_blob_id(item): item for item in list_arguments(self._plan)}
+        for task in tasks.values():
+            if task.is_tainted:  # It counts as unfinished.
+                task.output = None
         digests = {key: task.output.reference.digest for key, task in tasks.items() if task.output}
         for task_index in tasks.keys() - self.calls.keys():
             task = tasks[task_index]

@@ -321,6 +321,7 @@ def _build_templates(
             relays_literals=capture in list_ids,
             pool=options.pool,
             resources=options.resources,
+            allows_failure=options.allow_failure,
         )
         template_indices[binding] = templates.setdefault(template, len(templates))
     return list(templates), template_indices

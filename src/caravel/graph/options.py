@@ -31,6 +31,7 @@ class TaskOptionOverrides(TypedDict, total=False):
     max_concurrency: int | None
     pool: str | None
     resources: Mapping[str, int] | None
+    allow_failure: bool
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -45,6 +46,7 @@ class TaskOptions:
     max_concurrency: int | None = None
     pool: str | None = None  # None selects the run's.
     resources: Resources = ()
+    allow_failure: bool = False
 
     def __post_init__(self) -> None:
         retries, timeout, checkpoint, name = self.retries, self.timeout, self.checkpoint, self.name
@@ -55,6 +57,8 @@ class TaskOptions:
             raise GraphError(f"{timeout=} must be a positive, finite number of seconds, or None")
         if type(checkpoint) is not bool:
             raise GraphError(f"{checkpoint=} must be True or False")
+        if type(allow_failure := self.allow_failure) is not bool:
+            raise GraphError(f"{allow_failure=!r:.80} must be True or False")
         if name is not None and not (
             isinstance(name, str) and 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()
         ):

@@ -14,7 +14,8 @@ from caravel.graph.nodes import Node
 from caravel.graph.returned_graphs import bind_result
 from caravel.graph.run_outputs import get_output
 from caravel.graph.traversal import OrderedGraph, serialize_to_bytes
-from caravel.protocol.errors import GraphError, SerializationError
+from caravel.protocol.errors import GraphError, SerializationError, SharedGeneratorError
+from caravel.protocol.failure_values import TaskFailure
 from caravel.protocol.limits import MIN_CACHED_FUNCTION_COUNT
 from caravel.protocol.plan import build_task_seed
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
@@ -51,7 +52,8 @@ def run_sequential(outputs: Any) -> Any:
     """Compute `outputs` one task at a time, and return a result of the same shape.
 
     As on a cluster, each task receives private copies of its arguments and globals as they were at
-    `bind`. Task options do not apply: the first exception propagates with its frames.
+    `bind`. The first exception propagates with its frames, unless its task has `allow_failure`.
+    No other task option applies.
     """
     root = _SequentialGraph(list_output_nodes(outputs))
     create_function = functools.lru_cache(MIN_CACHED_FUNCTION_COUNT)(_create_function)
@@ -179,6 +181,9 @@ def _call_task(
     try:
         return call_task_function(function, positional, keywords)
     except Exception as error:
+        is_refusal = isinstance(error, SerializationError | SharedGeneratorError)
+        if node.task.task_options.allow_failure and not is_refusal:
+            return TaskFailure(node.task.name, type(error).__name__, str(error))
         arguments_text = describe_arguments(arguments, len(inputs), literals)
         error.add_note(f"in task {node.task.name}({arguments_text})")
         raise

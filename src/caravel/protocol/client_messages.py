@@ -58,6 +58,7 @@ class RunFailure(Record):
     failure: TaskFailure
     # The ancestors with literal arguments, nearest first. Only `Run.list_failures` sets them.
     upstream_calls: list[TaskCall] = []
+    is_allowed: bool = False  # The task has `allow_failure`, so its run went on.
 
 
 class FailurePage(Record):

@@ -41,6 +41,7 @@ class TaskTemplate(FrozenRecord, frozen=True):
     resources: Resources = ()
     package_requirements: tuple[str, ...] = ()  # Set by the leader. It needs an environment.
     package_lock: str = ""  # Set by `LockPackages`. See `package_locks`.
+    allows_failure: bool = False  # After its last attempt, its output is a `caravel.TaskFailure`.
 
     def build_need(self, run_pool: str) -> Need:
         return Need(self.pool or run_pool, self.resources, self.cpu_count, self.memory_size)

@@ -57,6 +57,7 @@ class TaskDefinition(Record):
     output: ImportedOutput | None  # If the task returned a graph, the result of that graph.
     parent_index: int | None  # The task that returned the graph of which it is a part.
     random_seed: bytes = b""  # Only for the run's owner and admins.
+    is_tainted: bool = False  # `output` is an allowed failure, or derives from one.
 
 
 class TaskDefinitions(Record):

@@ -144,6 +144,8 @@ class TaskSpec(Record):
     remainder_base: bytes = b""  # The compression dictionary of its remainder.
     committed_form: CommittedForm | None = None  # Set for a restore.
     package_directory: str = ""  # Its worker sets it, if it has built an environment for the run.
+    # The error type and the message. The worker commits them as the output, and runs no function.
+    allowed_failure: tuple[str, str] | None = None
 
 
 class TaskOutput(Record):
@@ -192,6 +194,7 @@ FailureKind = Literal[
 
 STORE_UNREACHABLE_TYPE_NAME = "StoreUnreachable"
 DISK_HUNG_TYPE_NAME = "DiskHung"
+WORKER_LOST_TYPE_NAME = "WorkerLost"
 
 
 class TaskFailure(Record):

@@ -166,6 +166,19 @@ class AdoptOutputs(TaskCommand):
     outputs: list[tuple[int, int]]  # (task_index, generation)
 
 
+class SaveOutputs(Message):
+    """Asks the holder of committed outputs to upload them. It answers each with `FinishSave`."""
+
+    run_id: RunId
+    outputs: list[OutputReference]
+    total_count: int  # Of the run's outputs that are being saved, on all workers.
+
+
+class FinishSave(TaskCommand):
+    task_index: int
+    output: TaskOutput | None  # It has the upload's receipts. None if the output was not uploaded.
+
+
 class RunningTasks(Message):
     """The reply to `ReadRunningTasks`."""
 
@@ -182,7 +195,7 @@ class RequestPin(Message):
     receipts: list[BlobReceipt]
 
 
-AnyTaskCommand = CommitTask | ClaimTasks | FailAttempt | RestoreOutputs | AdoptOutputs
+AnyTaskCommand = CommitTask | ClaimTasks | FailAttempt | RestoreOutputs | AdoptOutputs | FinishSave
 UnloggedMessage = (
     RunningTasks
     | StoredOutputs
@@ -381,6 +394,7 @@ StoreToWorker = (
     | JoinInputsCommitted
     | HoldersSuspected
     | ListOutputs
+    | SaveOutputs
     | UpdateLineageCopies
     | Ownership
     | Membership

@@ -29,6 +29,7 @@ from caravel.protocol.worker_messages import (
     Membership,
     ReadRunningTasks,
     RunningTasks,
+    SaveOutputs,
     StoreToWorker,
 )
 from caravel.store_client.blobs.client import BlobClient
@@ -154,6 +155,9 @@ class WorkerNode:
             )
         elif type(message) is HandOver:
             self._handle_hand_over(message)
+        elif type(message) is SaveOutputs:
+            self._scheduler.state.track_run(message.run_id)
+            self._runner.save_outputs(message, self._scheduler.finish_save)
         elif type(message) is ReadRunningTasks:
             self._network.send_to_store(shard_index, self._report_running_tasks(message))
         elif isinstance(message, SpeedVerdict | ProbeLink):

@@ -58,8 +58,11 @@ export function createRunActions(path) {
     buttons.replaceChildren(...createActions(info));
   }
 
-  function createActions({ id, status }) {
-    if (status === "completed") return [createCommand(`caravel result ${id}`)];
+  function createActions({ id, status, failed_count }) {
+    if (status === "completed") {
+      const retryButtons = failed_count ? [createButton("Retry failed tasks", retryRun)] : [];
+      return [...retryButtons, createCommand(`caravel result ${id}`)];
+    }
     if (status === "failed") {
       return [createButton("Retry run", retryRun),
         createCommand(`caravel retry ${id}`), createCommand(`caravel result --partial ${id}`)];

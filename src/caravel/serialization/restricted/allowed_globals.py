@@ -52,7 +52,7 @@ _DATA_NAMES = {
     "caravel": "build_arrow_buffer build_masked_array build_memory_view build_read_only_view "
     "build_record_array build_scalar build_tensor_storage load_dates load_datetimes load_dicts "
     "load_geometry load_interleaved load_linked_column load_nan load_rows load_scalars "
-    "load_storage refuse_gradient wrap_storage",
+    "load_storage refuse_gradient wrap_storage TaskFailure",
     "affine": "Affine",
     "cftime": "_create_datetime",
     "cloudpickle": "_make_dict_items _make_dict_keys _make_dict_values",

@@ -4,7 +4,13 @@ from collections.abc import Iterable
 
 from caravel.protocol.limits import LOAD_SAMPLE_SIZE, MAX_HANDED_OVER_OUTPUT_COUNT
 from caravel.protocol.placement import Load
-from caravel.protocol.worker_messages import HandOver, OutputsConsumed, Ownership, RunOwnership
+from caravel.protocol.worker_messages import (
+    HandOver,
+    OutputsConsumed,
+    Ownership,
+    RunOwnership,
+    SaveOutputs,
+)
 from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.runs.recovery import (
@@ -23,10 +29,10 @@ def _has_small_output(run: ActiveRun, task_indices: list[int]) -> bool:
 
 def list_output_corrections(
     state: ShardState, session: WorkerSession
-) -> list[OutputsConsumed | HandOver]:
+) -> list[OutputsConsumed | HandOver | SaveOutputs]:
     """Tell the worker which outputs it may free, and after a release ask which it still has."""
     worker_id, heartbeat, runs = session.registration.worker_id, session.heartbeat, state.table.runs
-    messages: list[OutputsConsumed | HandOver] = []
+    messages: list[OutputsConsumed | HandOver | SaveOutputs] = []
     for run_id, indices in heartbeat.held_outputs.items():
         if (run := runs.get(run_id)) is None:
             continue
@@ -40,6 +46,9 @@ def list_output_corrections(
                 outputs := list_needed_outputs(run, worker_id)
             ):
                 messages.append(HandOver(run_id, worker_id, outputs))
+    for run in runs.values() if heartbeat.is_complete else ():  # A reconnect can lose a request.
+        if request := run.taints.build_requests(run.record.unsaved_indices).get(worker_id):
+            messages.append(request)
     return messages
 
 

@@ -57,6 +57,7 @@ from caravel.store.runs.record import RunHeader, RunRecord, encode_record
 from caravel.store.runs.retry_records import (
     checkpoint_mismatched_function,
     discard_computed_outputs,
+    discard_tainted_outputs,
 )
 from caravel.store.runs.task_reports import TokenIssuer
 from caravel.store.state import ShardState
@@ -190,8 +191,12 @@ class RunSubmissions:
         run_id, new_run_id, key = request.run_id, request.new_run_id, request.idempotency_key
         fingerprint = run_id.encode()  # The key matches only another retry of the same run.
         require_owner(principal, record.header.user, "retry")
-        if record.status is not RunStatus.FAILED:
-            raise RunStateError(f"{run_id=} is {record.status}; only a failed run can be retried")
+        has_allowed_failures = record.status is RunStatus.COMPLETED and record.task_failures
+        if not (record.status is RunStatus.FAILED or has_allowed_failures):
+            raise RunStateError(
+                f"{run_id=} is {record.status}; only a failed run can be retried, or one that "
+                "has completed with allowed failures"
+            )
         if build_output_blob_id(new_run_id, b"") != build_output_blob_id(run_id, b""):
             raise InvalidArgumentError(f"{new_run_id=} was not derived from {run_id=}")
         header = msgspec.structs.replace(
@@ -215,7 +220,8 @@ class RunSubmissions:
         record = msgspec.structs.replace(record, plan=plan)
 
         async def prepare_operation() -> AddRetry:
-            retry_record = await asyncio.to_thread(checkpoint_mismatched_function, record)
+            retry_record = await asyncio.to_thread(discard_tainted_outputs, record)
+            retry_record = await asyncio.to_thread(checkpoint_mismatched_function, retry_record)
             if change:
                 retry_record = await asyncio.to_thread(
                     discard_computed_outputs, retry_record, change

@@ -1,7 +1,12 @@
 """Transitions of a run after an attempt that produced no accepted output."""
 
 from caravel.protocol.package_locks import INSTALL_ERROR_NAME, RESOLUTION_ERROR_NAME
-from caravel.protocol.tasks import DISK_HUNG_TYPE_NAME, STORE_UNREACHABLE_TYPE_NAME, TaskFailure
+from caravel.protocol.tasks import (
+    DISK_HUNG_TYPE_NAME,
+    STORE_UNREACHABLE_TYPE_NAME,
+    WORKER_LOST_TYPE_NAME,
+    TaskFailure,
+)
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.store.runs.record import Decline, FaultCounts
 from caravel.store.runs.restores import abandon_restore
@@ -9,6 +14,7 @@ from caravel.store.runs.run import ActiveRun
 
 # Part of version 4 of the transitions. A worker whose disk still hangs fails a repeat at once.
 HUNG_DISK_RETRY_DELAY_S = 10.0
+MAX_ALLOWED_MESSAGE_LENGTH = 4096  # Part of version 5.
 
 
 def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
@@ -119,7 +125,29 @@ def abandon_declined_task(run: ActiveRun, task_index: int, epoch: int) -> None:
 
 
 def abandon_task(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
-    if (output := run.record.outputs[task_index]) is None:
-        run.fail_task(task_index, failure)
-    else:
+    if (output := run.record.outputs[task_index]) is not None:
         abandon_restore(run, output, failure)
+    elif run.get_template(task_index).allows_failure and _is_caused_by_task(failure):
+        _allow_failure(run, task_index, failure)
+    else:
+        run.fail_task(task_index, failure)
+
+
+def _is_caused_by_task(failure: TaskFailure) -> bool:
+    """A fault of the cluster or an unserializable function would fail every task alike."""
+    if failure.kind == "worker_fault":  # Such as EIO, which the function got on several workers.
+        return bool(failure.traceback_text)
+    is_worker_lost = (failure.kind, failure.type_name) == ("worker_loss", WORKER_LOST_TYPE_NAME)
+    return is_worker_lost or failure.kind in ("exception", "timeout", "crash")
+
+
+def _allow_failure(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
+    """Have a worker commit the failure as the task's output, and so place its successors."""
+    if (faults := run.get_fault_counts(task_index)).allowed_failure is None:
+        failure = run.record_failure(task_index, failure, is_allowed=True)
+        faults.allowed_failure = failure.type_name, failure.message[:MAX_ALLOWED_MESSAGE_LENGTH]
+        run.taints.taint_task(task_index)
+    faults.worker_errors.clear()  # The next commit is no success elsewhere, so it blames nobody.
+    faults.absent_worker_ids = ()
+    run.ownership.renew_assignment(task_index, None)
+    run.request_directed_offer(task_index)

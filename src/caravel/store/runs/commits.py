@@ -1,6 +1,8 @@
 """Decides what a commit is: a first output, an expansion, a restore, a repeat or a stale one."""
 
-from caravel.protocol.worker_messages import CommandResult, CommitTask, FailAttempt
+from msgspec.structs import replace
+
+from caravel.protocol.worker_messages import CommandResult, CommitTask, FailAttempt, FinishSave
 from caravel.store.runs import attempts, expansions, restores
 from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.version_pins import pin_package_versions
@@ -52,6 +54,20 @@ def answer_outdated_commit(run: ActiveRun, command: CommitTask) -> CommandResult
     ]
     is_rejected = not _has_committed_digest(run, command)
     return CommandResult(command.request_id, [], handles, is_output_rejected=is_rejected)
+
+
+def finish_save(run: ActiveRun, command: FinishSave) -> None:
+    """Stale receipts end the save too."""
+    record, task_index, upload = run.record, command.task_index, command.output
+    if task_index not in record.unsaved_indices or (output := record.outputs[task_index]) is None:
+        return
+    if upload and upload.digest == output.digest and not output.is_durable:
+        if run.add_output_blob(output := replace(output), upload):
+            record.outputs[task_index] = output
+    elif output.holder != command.worker_id:
+        return  # The new holder has a request too.
+    del record.unsaved_indices[task_index]
+    run.finish_if_done()
 
 
 def _has_committed_digest(run: ActiveRun, command: CommitTask) -> bool:

@@ -38,6 +38,8 @@ def commit_expansion(run: ActiveRun, command: CommitTask, graph: ReturnedGraph) 
     task_indices = list(add_expansion(run, expansion))
     empty_output = OutputReference(parent_index, command.output.digest, 0, None, 0, b"", False)
     run.record_commit(command, empty_output)
+    if parent_index in record.tainted_indices:
+        record.tainted_indices.update(dict.fromkeys(task_indices))
     if record.reuse is not None and parent_index in record.reuse.reusing_indices:
         reuse_returned_tasks(run, record.reuse, graph, run_indices)
     else:

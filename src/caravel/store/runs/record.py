@@ -94,6 +94,7 @@ class FaultCounts(Record):
         0  # Of `crash_count`, the faults of workers that were new to the task.
     )
     repeated_upload_fault_count: int = 0  # The `StoreUnreachable` faults beyond those.
+    allowed_failure: tuple[str, str] | None = None  # See `TaskSpec`.
 
 
 class Decline(Record):
@@ -154,6 +155,9 @@ class RunRecord(Record):
     unsurveyed_ids: list[WorkerId] = []  # Of the latest `PlanRestores`.
     remainders: RemainderTable = msgspec.field(default_factory=RemainderTable)
     stored_sizes: dict[str, int] = {}  # See `RunInfo`.
+    # The tasks with an allowed failure, and their descendants that have become ready.
+    tainted_indices: dict[int, None] = {}
+    unsaved_indices: dict[int, None] = {}  # Their other inputs, while the holders upload those.
 
 
 def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
+from caravel.protocol.tasks import WORKER_LOST_TYPE_NAME, OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import HoldersSuspected
 from caravel.store.runs.attempts import abandon_task
 from caravel.store.runs.holders import has_holder_exited
@@ -28,6 +28,9 @@ def release_worker(
     for handle in run.ownership.list_handles(worker_id):
         if handle.task_index in run.record.assignments:  # A restore can end with an earlier one.
             _release_task(run, handle.task_index, worker_id, has_exited, returned_ids)
+    if run.record.unsaved_indices and run.record.finished_at is None:
+        run.taints.cancel_saves(held_outputs)
+        run.finish_if_done()
     # The holder stays on record, because the suspicion may be wrong.
     for output in held_outputs:
         if run.record.pending_reader_counts[output.task_index] and not output.is_durable:
@@ -75,7 +78,7 @@ def _release_task(
             f"{faults.loss_count} workers were lost while they held the task, "
             f"{faults.isolated_loss_count} of them while it ran alone"
         )
-        abandon_task(run, task_index, TaskFailure("worker_loss", "WorkerLost", message))
+        abandon_task(run, task_index, TaskFailure("worker_loss", WORKER_LOST_TYPE_NAME, message))
 
 
 def announce_suspected_holders(

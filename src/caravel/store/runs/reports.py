@@ -138,6 +138,7 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
         assignment, template = record.assignments.get(index), graph.get_template(index)
         limit = template.concurrency_limit
         faults = record.fault_counts.get(index, no_faults)
+        has_succeeded = commit is not None and faults.allowed_failure is None
         ready_at, result_index = None, graph.get_result_index(index)
         if record.ready_indices[index] is not None:
             input_commits = filter(None, map(record.commits.__getitem__, inputs))
@@ -151,7 +152,7 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
                 name=template.name,
                 inputs=inputs,
                 worker=commit.worker_id if commit else assignment.owner if assignment else None,
-                attempts=faults.failure_count + faults.crash_count + (commit is not None),
+                attempts=faults.failure_count + faults.crash_count + has_succeeded,
                 ready_at=ready_at,
                 started_at=commit.started_at if commit else None,
                 finished_at=commit.started_at + commit.duration_s if commit else None,

@@ -1,4 +1,4 @@
-"""Discards the outputs that a retry cannot keep: after a digest mismatch, or a package change.
+"""Discards the outputs that a retry cannot keep: after a failure, a mismatch or a package change.
 
 The leader logs the result, so none of this is part of log application.
 """
@@ -12,6 +12,18 @@ from caravel.protocol.dask_limits import UPDATE_TASK_NAME
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.task_graph import TaskGraph
 from caravel.store.runs.record import RunRecord
+
+
+def discard_tainted_outputs(record: RunRecord) -> RunRecord:
+    """Return a copy without the outputs that are allowed failures, or derive from one."""
+    if not record.tainted_indices:
+        return record
+    record = replace(record, plan=replace(record.plan), outputs=record.outputs.copy())
+    for index in record.tainted_indices:
+        record.outputs[index] = None
+    _discard_unrestorable_inputs(record)
+    _remove_discarded_expansions(record)
+    return record
 
 
 def checkpoint_mismatched_function(record: RunRecord) -> RunRecord:

@@ -22,6 +22,7 @@ from caravel.store.runs.ownership import TaskOwnership
 from caravel.store.runs.record import Commit, FaultCounts, ReuseState, RunRecord
 from caravel.store.runs.remainders import RemainderTable
 from caravel.store.runs.stored_sizes import REMAINDER_REASON, add_stored_size, get_storage_reason
+from caravel.store.runs.taints import TaintTracker
 
 
 class ActiveRun:
@@ -36,6 +37,7 @@ class ActiveRun:
         self.get_template_index = self.graph.get_template_index
         self.templates = record.plan.templates
         self.inline_sizes = InlineSizes(record)
+        self.taints = TaintTracker(record, self.graph, context)
         self.unneeded_restore_indices: list[int] = []  # Empty between commands.
         self.remaining_task_count = len(record.outputs) - sum(record.template_commit_counts)
         # The consumption of a larger output is announced. The leader lowers it, outside the log.
@@ -131,6 +133,10 @@ class ActiveRun:
             spec.must_claim_start |= faults.loss_count >= limits.START_CLAIM_LOSS_COUNT
             loss_count = limits.START_CLAIM_LOSS_COUNT + faults.started_loss_count
             spec.is_isolated = loss_count >= limits.ISOLATION_LOSS_COUNT
+            if faults.allowed_failure:
+                spec.allowed_failure, spec.is_isolated = faults.allowed_failure, False
+                spec.inputs, spec.literal_blob_ids, spec.arguments = [], [], b""
+                spec.max_inline_size = self.inline_sizes.max_sizes[True]
         return spec
 
     def start_roots(self) -> None:
@@ -260,7 +266,8 @@ class ActiveRun:
             is_run_output = reference.task_index in self.graph.output_indices
             is_checkpoint = self.get_template(reference.task_index).is_checkpoint
             is_checkpoint |= reference.task_index in self.graph.durable_indices
-            reason = get_storage_reason(output, is_run_output, is_checkpoint)
+            is_for_retry = reference.task_index in self.record.unsaved_indices
+            reason = get_storage_reason(output, is_run_output, is_checkpoint, is_for_retry)
             add_stored_size(self.record.stored_sizes, reason, output.size)
         return True
 
@@ -307,6 +314,8 @@ class ActiveRun:
         self.ownership.unassign_task(task_index)
         if output.log_text:
             self.append_log(task_index, output.log_text)
+        if record.tainted_indices and task_index not in record.tainted_indices:
+            self.taints.taint_readers([task_index])  # The end of a restore may have made it ready.
         self.release_inputs(task_index)
         faults = record.fault_counts.get(task_index)
         if faults and command.worker_id not in faults.worker_errors:
@@ -324,6 +333,8 @@ class ActiveRun:
                 record.ready_indices[successor] = self.context.log_index
                 self.ownership.assign_task(successor, owner)
                 ready_indices.append(successor)
+        if record.tainted_indices:
+            self.taints.taint_readers(ready_indices)
         if self.limiter:
             return self.limiter.admit_tasks(task_index, ready_indices, owner)
         return ready_indices
@@ -373,12 +384,16 @@ class ActiveRun:
         else:
             self.finish(RunStatus.FAILED)
 
-    def record_failure(self, task_index: int, failure: TaskFailure) -> None:
+    def record_failure(
+        self, task_index: int, failure: TaskFailure, is_allowed: bool = False
+    ) -> TaskFailure:
+        """Return `failure` as it is kept: shortened if the run has many."""
         record, rules, faults = self.record, self.context.rules, self.get_fault_counts(task_index)
         attempt_count = faults.failure_count + faults.crash_count + faults.isolated_loss_count
         name = self.get_template(task_index).name
-        run_failure = RunFailure(task_index, name, max(attempt_count, 1), failure)
-        record.failure = record.failure or run_failure
+        run_failure = RunFailure(task_index, name, max(attempt_count, 1), failure, [], is_allowed)
+        if not is_allowed:
+            record.failure = record.failure or run_failure
         failure = replace(run_failure.failure, log_text="")
         if record.task_failures and record.failure_size >= rules.max_total_failure_size:
             failure.message = failure.message[: rules.min_failure_text_length]
@@ -388,10 +403,13 @@ class ActiveRun:
         record.failure_size += sum(map(self._measure_text, texts))
         record.failure_size += len(failure.pickled_exception or b"")
         record.task_failures.append(replace(run_failure, failure=failure))
+        return failure
 
     def finish_if_done(self) -> None:
         # The end of the run would kill a restore, and leave the function's side effects half done.
         record = self.record
+        if record.unsaved_indices:
+            return
         if not record.pending_output_count:
             if not record.assignments or self.context.rules.version == 1:
                 self.finish(RunStatus.COMPLETED)
@@ -401,7 +419,7 @@ class ActiveRun:
     def finish(self, status: RunStatus) -> None:
         self.record.status = status
         self.record.finished_at = self.context.now
-        if status is RunStatus.COMPLETED:  # A retry would need them.
+        if status is RunStatus.COMPLETED and not self.record.task_failures:  # It has no retry.
             self.release_temporary_outputs(list(self.record.temporary_indices))
             self.record.temporary_size = 0
             self.record.remainders = RemainderTable()

@@ -6,7 +6,11 @@ REMAINDER_REASON = "remainders of intermediates"
 _MAX_REASON_COUNT = 12
 
 
-def get_storage_reason(output: TaskOutput, is_run_output: bool, is_checkpoint: bool) -> str:
+def get_storage_reason(
+    output: TaskOutput, is_run_output: bool, is_checkpoint: bool, is_for_retry: bool
+) -> str:
+    if is_for_retry:
+        return "inputs for the retry of allowed failures"
     if is_run_output:
         return "results"
     if is_checkpoint or output.needs_checkpoint:

@@ -16,11 +16,12 @@ from caravel.protocol.worker_messages import (
     CommandResult,
     CommitTask,
     FailAttempt,
+    FinishSave,
     RestoreOutputs,
 )
 from caravel.store.runs import attempts, recovery, restores
 from caravel.store.runs.command_validation import has_valid_task_indices
-from caravel.store.runs.commits import commit_task
+from caravel.store.runs.commits import commit_task, finish_save
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.expansions import add_expansion
 from caravel.store.runs.lineage import expect_restores
@@ -118,6 +119,9 @@ class RunTable:
                 )
             elif isinstance(command, FailAttempt):
                 attempts.fail_attempt(run, command)
+                result = CommandResult(command.request_id, [], [])
+            elif isinstance(command, FinishSave):
+                finish_save(run, command)
                 result = CommandResult(command.request_id, [], [])
             else:
                 ready_indices = restores.adopt_outputs(run, command)

@@ -41,6 +41,7 @@ def read_task_definitions(
             _export_output(record, task_index, graph.get_result_index(task_index), issue_token),
             graph.get_parent_index(task_index),
             graph.get_random_seed(task_index) if may_read_code else b"",
+            graph.get_result_index(task_index) in record.tainted_indices,
         )
         if task.output and task.output.reference.has_globals and not may_read_code:
             task.output = None
@@ -115,7 +116,7 @@ def _export_output(
 
 
 def list_failures(record: RunRecord, graph: TaskGraph, start: int, stop: int) -> FailurePage:
-    failures = record.task_failures
+    failures = sorted(record.task_failures, key=lambda item: item.is_allowed)
     if record.failure and (record.failure.task_index is None or not failures):
         failures = [record.failure, *failures]
     page, page_size = FailurePage(len(failures)), 0

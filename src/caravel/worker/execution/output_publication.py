@@ -2,12 +2,15 @@
 
 import functools
 import itertools
+import time
 from collections import Counter
 
+from caravel.protocol import failure_values
 from caravel.protocol.errors import GraphError, StorageFullError
 from caravel.protocol.executor_messages import TaskSucceeded
 from caravel.protocol.identifiers import (
     WorkerId,
+    compute_digest,
     get_shard_index,
 )
 from caravel.protocol.tasks import (
@@ -27,6 +30,7 @@ from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.execution_builder import (
     PinnedExecution,
 )
+from caravel.worker.execution.output_saving import OutputSaver
 from caravel.worker.execution.output_spreading import OutputSpreader
 from caravel.worker.execution.output_upload import OutputUploader
 from caravel.worker.execution.returned_graphs import decode_returned_graph, has_new_blobs
@@ -50,6 +54,9 @@ class OutputPublisher:
         self._store = store
         self._uploader = OutputUploader(store, blob_client, spreader)
         self.prepare_upload = self._uploader.prepare_upload
+        self.save_outputs = OutputSaver(
+            self._uploader, faults, coroutines, lambda x: self.events.get_shard_period(x)
+        ).save_outputs
         self._faults = faults
         self._coroutines = coroutines
         self._upload_sizes = Counter[int]()  # Of the unfinished uploads, by shard index.
@@ -86,6 +93,14 @@ class OutputPublisher:
             self._coroutines.start_coroutine(spec.run_id, self._spill_output(spec, output, data))
             return
         self._upload_or_report(spec, output)
+
+    async def publish_failure(self, spec: TaskSpec) -> None:
+        """Report `spec.allowed_failure` as the task's output."""
+        assert spec.allowed_failure is not None
+        value = failure_values.TaskFailure(spec.template.name, *spec.allowed_failure)
+        data = failure_values.encode_failure_value(value, spec.max_inline_size)
+        output = TaskOutput(compute_digest(data), len(data), data, time.time(), 0.0)
+        self.events.handle_task_success(spec, output)
 
     def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         """The shard has refused the commit of `output`, for its receipts or its remainder."""

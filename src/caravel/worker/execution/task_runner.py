@@ -103,6 +103,7 @@ class TaskRunner:
             worker_id, self._store, blob_client, faults, self._coroutines, spreader
         )
         self.upload_output = self._publisher.upload_output
+        self.save_outputs = self._publisher.save_outputs
         self._slot_held_s = self._function_s = 0.0  # Of the successful tasks outside batches.
 
     @property
@@ -136,6 +137,9 @@ class TaskRunner:
         self._pool.upcoming_tasks.remove_task(spec)
         if failure := self._check_template(spec.template):
             self._coroutines.start_coroutine(spec.run_id, self._report_failure(spec, failure))
+            return
+        if spec.allowed_failure:
+            self._coroutines.start_coroutine(spec.run_id, self._publisher.publish_failure(spec))
             return
         execution = self._builder.build_heap_execution(spec) or self._builder.pin_execution(spec)
         if execution is None:
@@ -172,7 +176,7 @@ class TaskRunner:
                     batch_size += reference.size
                 if batch_size > MAX_TASK_BATCH_SIZE or spec.template.timeout_s is not None:
                     return
-                if self._check_template(spec.template):
+                if spec.allowed_failure or self._check_template(spec.template):
                     return
                 if (execution := self._builder.build_heap_execution(spec)) is None:
                     return

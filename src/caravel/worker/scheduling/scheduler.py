@@ -4,9 +4,10 @@ import math
 
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.recovery_messages import ListOutputs, StoredOutputs, UpdateLineageCopies
-from caravel.protocol.tasks import OutputReference
+from caravel.protocol.tasks import OutputReference, TaskOutput
 from caravel.protocol.worker_messages import (
     CommandResult,
+    FinishSave,
     HandOver,
     HoldersSuspected,
     JoinInputsCommitted,
@@ -141,6 +142,11 @@ class Scheduler:
     def adopt_outputs(self, run_id: RunId, outputs: list[OutputReference]) -> None:
         """Become the holder of `outputs`, which the runner has copied."""
         self.dispatcher.restores.adopt_outputs(self.state.track_run(run_id), outputs)
+
+    def finish_save(self, run_id: RunId, task_index: int, output: TaskOutput | None) -> None:
+        request_id = self._commands.generate_request_id()
+        command = FinishSave(self.state.worker_id, request_id, run_id, task_index, output)
+        self._commands.send_command(command)
 
     def start_drain(self) -> None:
         self.state.is_draining = True
