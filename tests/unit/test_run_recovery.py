@@ -286,7 +286,8 @@ def test_fault_of_a_worker_spends_no_retry_and_excludes_that_worker(kind):
     assert run.claim_task("w2", ROOT).excluded_worker_ids == ("w1",)
     run.commit_task("w2", ROOT)
     assert run.record.status == "completed"
-    assert run.context.worker_errors == [("w1", f"OSError in run {run.header.run_id}")]
+    errors = [] if kind == "declined" else [("w1", f"OSError in run {run.header.run_id}")]
+    assert run.context.worker_errors == errors
 
 
 def test_worker_that_declined_a_function_can_claim_none_of_its_tasks():

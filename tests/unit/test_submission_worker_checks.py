@@ -22,7 +22,7 @@ def start_check(registry, has_had_workers):
     state = Mock(pool_capacities={"default": [(1, 1)]} if has_had_workers else {})
     service = submissions.RunSubmissions(0, state, None, None, registry, None, None, None)
     plan = replace(build_plan([[]]), python_version=OTHER_VERSION)
-    request = Mock(python_version=OTHER_VERSION, package_versions=PACKAGE_VERSIONS)
+    request = Mock(python_version=OTHER_VERSION, package_versions=PACKAGE_VERSIONS, requirements=())
     return asyncio.create_task(service._check_workers(plan, "default", request))
 
 

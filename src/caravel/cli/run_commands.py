@@ -63,6 +63,13 @@ wait_option = click.option("--wait", is_flag=True, help="Wait; exit with 1 if th
 @click.option("--finish-branches", is_flag=True, help="After a failure, run the unaffected tasks.")
 @click.option("--shared", is_flag=True, help="Let every user read the run.")
 @click.option("--pool", help="Run only on this pool's workers.")
+@click.option(
+    "--requirement",
+    "requirements",
+    multiple=True,
+    metavar="PACKAGE",
+    help="A further package for the tasks, such as 'scipy==1.14.1'. Repeatable.",
+)
 @click.option("--reuse", metavar="RUN", help="Take the outputs of its unchanged tasks.")
 @wait_option
 @timeout_option
@@ -78,6 +85,7 @@ def submit_pipeline(
     finish_branches: bool,
     shared: bool,
     pool: str | None,
+    requirements: Sequence[str],
     reuse: str | None,
     wait: bool,
     timeout: float | None,
@@ -108,6 +116,7 @@ def submit_pipeline(
             pool=pool,
             shared=shared,
             reuse=reuse,
+            requirements=requirements,
             timeout=get_request_timeout(deadline, SUBMIT_TIMEOUT_S),
         )
         _report_new_run(run, wait, deadline, as_json, report_file)

@@ -14,6 +14,7 @@ from caravel.cli.node_options import (
     memory_limit_option,
     metrics_address_option,
     object_storage_option,
+    parse_byte_size,
     parse_resource_options,
     replica_option,
     slots_option,
@@ -26,7 +27,11 @@ from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.cluster.launcher_messages import NodeSpec, StoreSpec, WorkerSpec
 from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, get_replica_name
 from caravel.cluster.leader_balance import balance_leaders_periodically
-from caravel.cluster.resources import resolve_worker_host, resolve_worker_resources
+from caravel.cluster.resources import (
+    prepare_package_cache,
+    resolve_worker_host,
+    resolve_worker_resources,
+)
 from caravel.cluster.supervisor import Supervisor
 from caravel.cluster.task_isolation import prepare_task_isolation
 from caravel.configuration.cluster_file import (
@@ -142,6 +147,17 @@ def run_store(
     metavar="NAME=COUNT",
     help="A counted resource of each worker, such as gpu=2. Repeatable.",
 )
+# Off by default, since users then choose what the machine downloads from its package index.
+# Turn it on where analysts need their own versions. See journal/package-environments.md.
+@click.option(
+    "--install-packages", is_flag=True, help="Install a run's packages with uv if they differ."
+)
+@click.option(
+    "--package-cache-size",
+    type=parse_byte_size,
+    metavar="SIZE",
+    help="Disk space for those packages. Default: 20GiB.",
+)
 @click.option("--host", help="Host at which peers reach this machine. Default: the store's route.")
 @click.option("--name", help="Workers are named NAME-INDEX. Default: HOSTNAME-PID.")
 @directory_option
@@ -154,6 +170,8 @@ def run_workers(
     memory_limit: int | None,
     pool: str | None,
     resource_texts: tuple[str, ...],
+    install_packages: bool,
+    package_cache_size: int | None,
     host: str | None,
     name: str | None,
     directory: Path | None,
@@ -170,6 +188,7 @@ def run_workers(
     if not re.fullmatch(r"\w[\w.-]{0,99}", name):
         raise click.BadParameter(f"name={name!r} must be 1 to 100 letters, digits, '.' or '-'")
     resources = parse_resource_options(resource_texts)
+    package_cache = prepare_package_cache(directory, install_packages, package_cache_size)
     names = [f"{name}-{index}" for index in range(count)]
     specs = [
         WorkerSpec(
@@ -181,6 +200,7 @@ def run_workers(
             parse_pool_name(pool),
             resources=resources,
             gpu_devices=devices,
+            package_cache=package_cache,
         )
         for name, devices in zip(names, divide_gpu_devices(count, resources), strict=True)
     ]
@@ -198,7 +218,8 @@ def _run_nodes(
 
     config = load_cluster_config(cluster_file)
     _sync_copied_files(filter(None, [cluster_file, config.credentials.certificate_file]))
-    isolation = prepare_task_isolation(cluster_file, directory)
+    has_cache = any(isinstance(item, WorkerSpec) and item.package_cache for item in specs)
+    isolation = prepare_task_isolation(cluster_file, directory, has_package_cache=has_cache)
     if not (config.credentials.uses_tls or are_loopback_shards(config.shards)):
         click.echo("warning: this cluster has no TLS, so its traffic is not encrypted", err=True)
     request = None

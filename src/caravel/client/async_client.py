@@ -6,7 +6,7 @@ import functools
 import itertools
 import math
 import sys
-from collections.abc import Generator, Mapping
+from collections.abc import Generator, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn, Self, cast
@@ -100,6 +100,7 @@ class AsyncClient:
         pool: str | None = None,
         shared: bool = False,
         reuse: RunHandle | str | None = None,
+        requirements: Sequence[str] | None = None,
     ) -> AsyncRun:
         from caravel.graph.dask_adapter.collections import compile_submission, has_collections
         from caravel.graph.sent_generators import record_sent_generators
@@ -115,6 +116,7 @@ class AsyncClient:
             pool=pool,
             shared=shared,
             reuse=reuse,
+            requirements=requirements,
         )
         with record_sent_generators(reuse is not None) as generators:
             # Other coroutines may change the globals and the generators at the first `await`.

@@ -2,7 +2,7 @@
 
 import functools
 import weakref
-from collections.abc import Coroutine, Mapping
+from collections.abc import Coroutine, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack, overload
@@ -86,6 +86,7 @@ class Client:
         pool: str | None = None,
         shared: bool = False,
         reuse: RunHandle | str | None = None,
+        requirements: Sequence[str] | None = None,
     ) -> Run[Any]:
         """Save a run that computes `outputs`: nodes or Dask collections, also in lists and dicts.
 
@@ -95,6 +96,7 @@ class Client:
         `Run.get_partial_result` reads the other outputs. Only an admin may set `user`. The run
         executes only on the workers of `pool`. With `shared`, every user may read it. A task that
         equals one of the run `reuse` takes its durable output, and does not execute.
+        `requirements` are further packages for the tasks, such as `["scipy==1.14.1"]`.
         """
         from caravel.graph.dask_adapter.collections import compile_submission
         from caravel.graph.sent_generators import record_sent_generators
@@ -109,6 +111,7 @@ class Client:
             pool=pool,
             shared=shared,
             reuse=reuse,
+            requirements=requirements,
         )
         with record_sent_generators(reuse is not None) as generators:
             graph, nodes = compile_submission(outputs, environment_variables, generators)

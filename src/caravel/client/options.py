@@ -3,13 +3,14 @@
 import contextlib
 import dataclasses
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from typing import Any, Protocol, TypedDict
 
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import RunId, parse_run_id
 from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_PRIORITY
+from caravel.protocol.package_locks import parse_requirements
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.structs import convert_to_exact_str
 
@@ -35,6 +36,7 @@ class SubmitKeywords(TypedDict, total=False):
     pool: str | None
     shared: bool
     reuse: RunHandle | str | None
+    requirements: Sequence[str] | None
 
 
 @dataclasses.dataclass(slots=True)
@@ -48,6 +50,7 @@ class SubmitOptions:
     pool: str | None = None
     shared: bool = False
     reuse: RunHandle | str | None = None  # Validation replaces a run with its ID.
+    requirements: Sequence[str] | None = None
     graph_fingerprint: bytes = dataclasses.field(default=b"", init=False)
     _keyed_outputs: object = dataclasses.field(default=None, init=False)
 
@@ -56,6 +59,7 @@ class SubmitOptions:
         self.user = validate_text("user", self.user)
         self.idempotency_key = validate_idempotency_key(self.idempotency_key)
         self.pool = parse_pool_name(self.pool)
+        self.requirements = parse_requirements(self.requirements)
         validate_integer("priority", self.priority, -MAX_PRIORITY, MAX_PRIORITY)
         if type(self.shared) is not bool:  # The string "false" must not publish a run.
             raise InvalidArgumentError(f"shared={self.shared!r:.80} must be True or False")

@@ -127,7 +127,10 @@ def _select_imports(
     for text in {item.describe_difference() for item in reasons if item.kind == "context"}:
         logger.warning("some tasks cannot reuse run %s: %s", source.run_id, text)
     imports = RunImports(graph.referenced_outputs, reused_outputs)
-    imports.package_versions = source.templates[source.tasks[0].template_index].package_versions
+    first_template = source.templates[source.tasks[0].template_index]
+    imports.package_versions = first_template.package_versions
+    imports.package_requirements = first_template.package_requirements
+    imports.package_lock = first_template.package_lock
     has_executed_tasks = len(reused_outputs) + len(digests) < len(task_indices)
     if has_executed_tasks and any(task.parent_index is not None for task in source.tasks.values()):
         covered_indices = _list_covered_tasks(source, reused_outputs.values())

@@ -98,6 +98,7 @@ async def submit_compiled_graph(
         imports=imports,
         reuse_of=options.reuse if isinstance(options.reuse, str) else None,
         rerun_reasons=list(rerun_reasons),
+        requirements=tuple(options.requirements or ()),
     )
     while True:
         if graph.stored_blobs:

@@ -3,6 +3,7 @@
 import msgspec
 
 from caravel.configuration.cluster_file import ClusterConfig
+from caravel.configuration.worker_settings import PackageCacheSettings
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.resources import DEFAULT_POOL, Resources
 from caravel.protocol.template_messages import SpawnerRequest
@@ -32,6 +33,7 @@ class WorkerSpec(_Message):
     pool: str = DEFAULT_POOL
     resources: Resources = ()
     gpu_devices: tuple[str, ...] = ()
+    package_cache: PackageCacheSettings | None = None
 
 
 NodeSpec = StoreSpec | WorkerSpec

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 WORKERS_DIRECTORY_NAME = "workers"
+_PACKAGE_CACHE_DIRECTORY_NAME = "package-cache"
 
 
 def get_replica_name(shard_index: int, replica_index: int) -> str:
@@ -11,6 +12,10 @@ def get_replica_name(shard_index: int, replica_index: int) -> str:
 
 def list_replica_directories(directory: Path) -> list[Path]:
     return sorted(directory.glob("store-[0-9]*-[0-9]"))
+
+
+def get_package_cache_directory(directory: Path) -> Path:
+    return (directory / _PACKAGE_CACHE_DIRECTORY_NAME).resolve()
 
 
 def get_log_file(directory: Path, name: str) -> Path:

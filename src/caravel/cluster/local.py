@@ -21,7 +21,7 @@ from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, get_replica_name
 from caravel.cluster.local_directory import LOOPBACK_HOST, prepare_local_cluster
 from caravel.cluster.polling import poll_until
 from caravel.cluster.provisioning import remove_cluster_directory
-from caravel.cluster.resources import resolve_worker_resources
+from caravel.cluster.resources import prepare_package_cache, resolve_worker_resources
 from caravel.cluster.shard_map import correct_shard_map
 from caravel.cluster.task_isolation import prepare_task_isolation
 from caravel.configuration.cluster_file import (
@@ -30,6 +30,7 @@ from caravel.configuration.cluster_file import (
     ObjectStorageConfig,
     load_cluster_config,
 )
+from caravel.configuration.worker_settings import PackageCacheSettings
 from caravel.executor.executor_settings import predict_first_request
 from caravel.protocol.errors import NodeStartError
 from caravel.protocol.resources import Resources, parse_pool_name, parse_resources
@@ -91,7 +92,9 @@ class LocalCluster:
             config = prepare_local_cluster(
                 self.directory, workers * self._slots, shards, replicas, object_storage, resources
             )
-            isolation = prepare_task_isolation(self.cluster_file, self.directory, is_temporary)
+            isolation = prepare_task_isolation(
+                self.cluster_file, self.directory, is_temporary, has_package_cache=True
+            )
             self.launcher = Launcher(
                 self.directory,
                 is_temporary,
@@ -155,12 +158,18 @@ class LocalCluster:
         slots: int | None = None,
         memory_limit: float | None = None,
         resources: Mapping[str, int] | None = None,
+        install_packages: bool = False,
+        package_cache_size: float | None = None,
     ) -> NodeInfo:
         """Start one more worker in `pool`. `slots` and `memory_limit` default to the cluster's.
 
         With `resources={"gpu": N}`, it gets the first N devices that no live worker has.
+        With `install_packages`, it builds an environment for each run whose packages it lacks.
         """
-        (node,) = self._start_workers(1, pool, slots, memory_limit, parse_resources(resources))
+        cache = prepare_package_cache(self.directory, install_packages, package_cache_size)
+        (node,) = self._start_workers(
+            1, pool, slots, memory_limit, parse_resources(resources), cache
+        )
         self.launcher.wait_until_ready([node], _RESTART_TIMEOUT_S)
         return _describe_node(node, is_leader=False)
 
@@ -176,6 +185,7 @@ class LocalCluster:
         slots: int | None = None,
         memory_limit: float | None = None,
         resources: Resources = (),
+        package_cache: PackageCacheSettings | None = None,
     ) -> list[NodeProcess]:
         pool = parse_pool_name(pool)
         live_specs = [node.spec for node in self.launcher.list_nodes() if node.is_alive]
@@ -197,6 +207,7 @@ class LocalCluster:
                 pool,
                 resources=resources,
                 gpu_devices=devices,
+                package_cache=package_cache,
             )
             for name, devices in zip(names, worker_devices, strict=True)
         ]

@@ -103,6 +103,7 @@ def run_node(
                 command.lifetime,
                 resources=spec.resources,
                 gpu_devices=spec.gpu_devices,
+                package_cache=spec.package_cache,
             )
             run_worker_node(
                 config, settings, report_ready, lambda: send_event(NodeDraining(spec.name))

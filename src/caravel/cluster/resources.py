@@ -6,8 +6,10 @@ import resource
 import socket
 from pathlib import Path
 
+from caravel.cluster.layout import get_package_cache_directory
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.configuration.machine_capacity import get_cpu_capacity, get_memory_capacity
+from caravel.configuration.worker_settings import PackageCacheSettings
 from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.limits import MAX_DIRECTORY_PATH_SIZE, MIB
 from caravel.transport.addresses import are_loopback_shards, is_loopback_host, split_address
@@ -15,6 +17,7 @@ from caravel.transport.addresses import are_loopback_shards, is_loopback_host, s
 # The remainder is for executors, store replicas and the page cache.
 _WORKER_MEMORY_FRACTION = 0.5
 _MIN_DEFAULT_MEMORY_LIMIT = 64 * MIB
+_DEFAULT_PACKAGE_CACHE_SIZE = 20 * 1024 * MIB
 _BASE_OPEN_FILE_COUNT = 64
 _OPEN_FILES_PER_WORKER = 2  # On a replica.
 _OPEN_FILES_PER_SLOT = 4
@@ -54,6 +57,23 @@ def resolve_worker_resources(
     validate_integer("memory_limit", memory_limit, minimum=MIB)
     validate_open_file_limit(worker_count, slots)
     return slots, int(memory_limit)
+
+
+def prepare_package_cache(
+    directory: Path, install_packages: bool, max_size: float | None
+) -> PackageCacheSettings | None:
+    """Return the cache of the workers of the cluster directory `directory`, if they need one."""
+    if type(install_packages) is not bool:
+        raise ConfigurationError(f"{install_packages=!r:.80} must be True or False")
+    if not install_packages:
+        if max_size is not None:
+            raise ConfigurationError(f"package_cache_size={max_size!r} needs install_packages")
+        return None
+    size = _DEFAULT_PACKAGE_CACHE_SIZE if max_size is None else max_size
+    size = int(size) if isinstance(size, float) and size.is_integer() else size
+    validate_integer("package_cache_size", size, minimum=MIB)
+    (path := get_package_cache_directory(directory)).mkdir(mode=0o700, parents=True, exist_ok=True)
+    return PackageCacheSettings(str(path), int(size))
 
 
 def validate_integer(name: str, value: object, minimum: int) -> None:

@@ -10,7 +10,11 @@ from pathlib import Path
 
 import msgspec
 
-from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, list_replica_directories
+from caravel.cluster.layout import (
+    WORKERS_DIRECTORY_NAME,
+    get_package_cache_directory,
+    list_replica_directories,
+)
 from caravel.cluster.secret_permissions import GUARDED_PATHS_VARIABLE
 from caravel.configuration.cluster_file import DEFAULT_DIRECTORY, load_cluster_config
 from caravel.configuration.private_files import get_staging_path
@@ -36,7 +40,7 @@ class TaskIsolation:
 
 
 def prepare_task_isolation(
-    cluster_file: Path, directory: Path, is_temporary: bool = False
+    cluster_file: Path, directory: Path, is_temporary: bool = False, has_package_cache: bool = False
 ) -> TaskIsolation:
     """Return the isolation for nodes that read `cluster_file` and keep data in `directory`."""
     mode = os.environ.get(ISOLATION_MODE_VARIABLE, "auto")
@@ -55,13 +59,14 @@ def prepare_task_isolation(
     # A hidden directory does not protect the modes of its files.
     guarded_paths = sorted({*real_paths, str(get_staging_path(cluster_file))})
     guard_variables = {GUARDED_PATHS_VARIABLE: json.dumps(guarded_paths)}
-    errors = []
+    package_directory, errors = str(get_package_cache_directory(directory)), []
     for uses_landlock in (False, True) if can_use_landlock else (False,):
         settings = json.dumps(
             {
                 "hidden_paths": real_paths,
                 "visible_directory": os.path.realpath(workers_directory),
                 "uses_landlock": uses_landlock,
+                "package_directory": package_directory if has_package_cache else None,
             }
         )
         command = build_isolated_command(settings, [sys.executable, "-V"])

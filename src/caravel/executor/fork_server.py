@@ -107,7 +107,7 @@ class ForkServer:
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
             pass_fds=[descriptor],
-            env=_build_environment(),
+            env=build_task_environment(),
             start_new_session=self._has_own_session,
             process_group=None if self._has_own_session else 0,
         )
@@ -140,7 +140,7 @@ def read_fork_server_pid(socket_path: str) -> int:
     return int(data)
 
 
-def _build_environment() -> dict[str, str]:
+def build_task_environment() -> dict[str, str]:
     """Return the operator's environment without Caravel's variables, which locate credentials."""
     environment = {
         name: value

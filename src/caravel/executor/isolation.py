@@ -27,6 +27,8 @@ _PR_CAPBSET_DROP = 24
 # CHOWN, DAC_OVERRIDE, FOWNER, FSETID, KILL, SETGID, SETUID, NET_BIND_SERVICE, NET_RAW, IPC_LOCK,
 # SYS_NICE and SYS_RESOURCE. Others reach hidden data by file handles, devices, /proc or umount(2).
 _KEPT_CAPABILITIES = frozenset({0, 1, 3, 4, 5, 6, 7, 10, 13, 14, 23, 24})
+# LEASE. A task of root lacks it, and so may not reach the installer's mounts through /proc.
+_INSTALLER_CAPABILITY = 28
 _MAX_CAPABILITY_COUNT = 64
 _CAPABILITY_VERSION_3 = 0x2008_0522
 _OCTAL_ESCAPE = re.compile(rb"\\([0-7]{3})")
@@ -36,6 +38,7 @@ _SYS_LANDLOCK_ADD_RULE = 445
 _SYS_LANDLOCK_RESTRICT_SELF = 446
 _LANDLOCK_CREATE_RULESET_VERSION = 1
 _LANDLOCK_RULE_PATH_BENEATH = 1
+_READ_ACCESS = 0x4  # LANDLOCK_ACCESS_FS_READ_FILE.
 _FILE_ACCESS = 0x6  # LANDLOCK_ACCESS_FS_WRITE_FILE and _READ_FILE.
 _DIRECTORY_ACCESS = 0x3FF0  # _REMOVE_*, _MAKE_* and _REFER, which needs Linux 5.19.
 _TRUNCATE_ACCESS = 0x4000  # From ABI version 3 on. Landlock permits every access that is not named.
@@ -46,12 +49,31 @@ def build_isolated_command(settings: str, command: list[str]) -> list[str]:
     return [sys.executable, "-P", "-S", __file__, settings, *command]
 
 
-def isolate_process(hidden_paths: list[str], visible_directory: str, uses_landlock: bool) -> None:
+def build_installer_command(settings: str, command: list[str]) -> list[str]:
+    return build_isolated_command(
+        json.dumps(json.loads(settings) | {"is_installer": True}), command
+    )
+
+
+def isolate_process(
+    hidden_paths: list[str],
+    visible_directory: str,
+    uses_landlock: bool,
+    package_directory: str | None = None,
+    is_installer: bool = False,
+) -> None:
+    """`package_directory` stays visible too, but only the installer may write to it."""
+    package_directories = [package_directory] if package_directory else []
+    if package_directory and not is_installer:
+        os.makedirs(package_directory, mode=0o700, exist_ok=True)
+    read_only_directories = [] if is_installer else list_aliases(package_directories)
+    capabilities = _KEPT_CAPABILITIES | ({_INSTALLER_CAPABILITY} if is_installer else set())
+    visible_directories = [visible_directory, *package_directories]
     hide_paths = _deny_paths if uses_landlock else _cover_paths
-    hide_paths(list_aliases(hidden_paths), visible_directory)
+    hide_paths(list_aliases(hidden_paths), visible_directories, read_only_directories)
     if not uses_landlock:
-        _drop_capabilities()
-    _restrict_capabilities()
+        _drop_capabilities(capabilities)
+    _restrict_capabilities(capabilities)
 
 
 def read_mounts(pid: int | str = "self") -> list[tuple[bytes, str, str]]:
@@ -94,26 +116,29 @@ def _move_path(path: str, old_directory: str, new_directory: str) -> str:
     return os.path.normpath(os.path.join(new_directory, os.path.relpath(path, old_directory)))
 
 
-def _restrict_capabilities() -> None:
+def _restrict_capabilities(kept_capabilities: frozenset[int]) -> None:
     """It needs no CAP_SETPCAP. With `no_new_privs`, execve(2) restores none, even for root.
 
     The bounding set does not limit the inheritable and ambient sets: see capabilities(7).
     """
     header, sets = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION_3, 0), (ctypes.c_uint32 * 6)()
     _check_result(_libc.capget(header, sets), "capget")
-    mask = sum(1 << capability for capability in _KEPT_CAPABILITIES)
+    mask = sum(1 << capability for capability in kept_capabilities)
     sets[:] = [*(item & mask for item in sets[:3]), 0, 0, 0]  # The low words, then the high ones.
     _check_result(_libc.capset(header, sets), "capset")
 
 
-def _drop_capabilities() -> None:
-    for capability in set(range(_MAX_CAPABILITY_COUNT)) - _KEPT_CAPABILITIES:
+def _drop_capabilities(kept_capabilities: frozenset[int]) -> None:
+    for capability in set(range(_MAX_CAPABILITY_COUNT)) - kept_capabilities:
         if _libc.prctl(_PR_CAPBSET_READ, ctypes.c_ulong(capability)) == 1:
             _check_result(_libc.prctl(_PR_CAPBSET_DROP, ctypes.c_ulong(capability)), "prctl")
 
 
-def _deny_paths(hidden_paths: list[str], visible_directory: str) -> None:
+def _deny_paths(
+    hidden_paths: list[str], visible_directories: list[str], read_only_directories: list[str]
+) -> None:
     """Allow every other path that exists now. Landlock also denies ptrace access to the nodes."""
+    hidden_paths = [*hidden_paths, *read_only_directories]  # A rule can only add access.
 
     def is_usable(directory: str) -> bool:
         """No rule can allow new entries in an ancestor of a hidden path."""
@@ -122,19 +147,20 @@ def _deny_paths(hidden_paths: list[str], visible_directory: str) -> None:
 
     if not is_usable(os.environ.get("TMPDIR") or "/tmp"):
         # A short path comes first, since that of a Unix socket has at most 107 bytes.
-        private_directory = os.path.join(visible_directory, ".tmp")
+        private_directory = os.path.join(visible_directories[0], ".tmp")
         os.environ["TMPDIR"] = next(filter(is_usable, ["/tmp", "/var/tmp"]), private_directory)
         os.makedirs(os.environ["TMPDIR"], mode=0o700, exist_ok=True)
     version = _call_landlock(_SYS_LANDLOCK_CREATE_RULESET, 0, 0, _LANDLOCK_CREATE_RULESET_VERSION)
     file_access = _FILE_ACCESS | (_TRUNCATE_ACCESS if version >= 3 else 0)
     attributes = struct.pack("=Q", file_access | _DIRECTORY_ACCESS)
     ruleset = _call_landlock(_SYS_LANDLOCK_CREATE_RULESET, attributes, len(attributes), 0)
-    for path in (visible_directory, *_list_other_paths("/", hidden_paths)):
+    for path in (*visible_directories, *_list_other_paths("/", hidden_paths)):
         try:
             descriptor = os.open(path, os.O_PATH | os.O_NOFOLLOW)
         except OSError:  # It has been deleted, or the account has no access anyway.
             continue
         access = file_access | (_DIRECTORY_ACCESS if os.path.isdir(descriptor) else 0)
+        access = _READ_ACCESS if path in read_only_directories else access
         rule = struct.pack("=Qi", access, descriptor)
         _call_landlock(_SYS_LANDLOCK_ADD_RULE, ruleset, _LANDLOCK_RULE_PATH_BENEATH, rule, 0)
         os.close(descriptor)
@@ -158,14 +184,19 @@ def _call_landlock(*arguments: int | bytes) -> int:
     return _check_result(_libc.syscall(*values), "Landlock")
 
 
-def _cover_paths(hidden_paths: list[str], visible_directory: str) -> None:
-    """Cover `hidden_paths` with empty ones, except for `visible_directory` below one of them.
+def _cover_paths(
+    hidden_paths: list[str], visible_directories: list[str], read_only_directories: list[str]
+) -> None:
+    """Cover `hidden_paths` with empty ones, except for `visible_directories` below one of them.
 
     After the next execve(2) the process cannot remove the mounts. It also fails the ptrace access
     check for the nodes, whose user namespace or capabilities differ: see ptrace(2).
     """
     _enter_namespaces()
-    visible_descriptor = os.open(visible_directory, os.O_PATH)
+    for path in read_only_directories:
+        _mount_path(path, path, _MS_BIND | _MS_REC)
+        _remount_read_only(path)  # A bind mount of it below is read-only too.
+    descriptors = {path: os.open(path, os.O_PATH) for path in visible_directories}
     working_directory = os.readlink("/proc/self/cwd")
     for path in filter(os.path.exists, hidden_paths):
         if not os.path.isdir(path):
@@ -173,11 +204,10 @@ def _cover_paths(hidden_paths: list[str], visible_directory: str) -> None:
             _remount_read_only(path)  # Otherwise a chmod(2) by root would change the device.
             continue
         _mount_path("tmpfs", path, 0)
-        if contains_path(path, visible_directory):
-            os.makedirs(visible_directory)
-            _mount_path(
-                f"/proc/self/fd/{visible_descriptor}", visible_directory, _MS_BIND | _MS_REC
-            )
+        for directory, descriptor in descriptors.items():
+            if contains_path(path, directory):
+                os.makedirs(directory)
+                _mount_path(f"/proc/self/fd/{descriptor}", directory, _MS_BIND | _MS_REC)
         _remount_read_only(path)
         if contains_path(path, working_directory):
             os.chdir(path)  # The working directory would still refer to the covered one.

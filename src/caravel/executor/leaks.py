@@ -11,6 +11,7 @@ import threading
 import weakref
 from collections.abc import Iterable
 
+from caravel.executor.package_directory import active_prefixes
 from caravel.executor.process_status import has_child_processes
 from caravel.protocol.executor_messages import Leaks
 from caravel.serialization.context.user_code import is_called_by_user
@@ -94,6 +95,6 @@ class LeakDetector:
             if name not in self._own_names and os.path.isfile(descriptor := int(name)):
                 with contextlib.suppress(FileNotFoundError):  # A thread has closed it.
                     path = os.readlink(name, dir_fd=self._descriptor_directory)
-                    if not path.startswith(_LIBRARY_PATH_PREFIXES):
+                    if not path.startswith((*_LIBRARY_PATH_PREFIXES, *active_prefixes)):
                         data_files[descriptor] = path
         return data_files

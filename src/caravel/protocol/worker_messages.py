@@ -59,6 +59,13 @@ class RestoreOutputs(TaskCommand):
     outputs: list[tuple[int, int]]  # (task_index, generation) of each unreachable output.
 
 
+class LockPackages(TaskCommand):
+    """Make a resolution the run's lock, unless the run has one."""
+
+    task_index: int
+    resolved_versions: str
+
+
 class Register(Message):
     """The first message on a connection. The reply is `Membership` or `Redirect`."""
 
@@ -71,6 +78,7 @@ class Register(Message):
     package_versions: str = ""  # Of all installed distributions.
     lifetime: NodeLifetime = NodeLifetime()
     resources: Resources = ()
+    installs_packages: bool = False
 
 
 class Heartbeat(Message):
@@ -94,6 +102,7 @@ class Heartbeat(Message):
     requested_upload_size: int = 0  # The `upload_allowance` that waiting outputs need.
     running_task_count: int = 0  # Of this shard's runs.
     busy_resources: Resources = ()
+    installing_run_ids: list[RunId] = []  # Their tasks wait for an environment.
 
 
 class Delegation(Record):
@@ -195,7 +204,15 @@ class RequestPin(Message):
     receipts: list[BlobReceipt]
 
 
-AnyTaskCommand = CommitTask | ClaimTasks | FailAttempt | RestoreOutputs | AdoptOutputs | FinishSave
+AnyTaskCommand = (
+    CommitTask
+    | ClaimTasks
+    | FailAttempt
+    | RestoreOutputs
+    | AdoptOutputs
+    | LockPackages
+    | FinishSave
+)
 UnloggedMessage = (
     RunningTasks
     | StoredOutputs
@@ -231,6 +248,8 @@ class CommandResult(Message):
     loads: list[Load] = []
     is_pinned: bool = False  # See `Offer`.
     restored_index: int | None = None  # Set by the accepted commit of its restore.
+    # The answer to `LockPackages`: the run's `package_versions` and `package_lock`.
+    locked_packages: tuple[str, str] | None = None
 
 
 class PinResult(Message):

@@ -61,6 +61,7 @@ class WorkerNetwork:
             settings.pool,
             package_versions=package_versions,
             lifetime=settings.lifetime,
+            installs_packages=settings.package_cache is not None,
             resources=settings.resources,
         )
 

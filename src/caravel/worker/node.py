@@ -79,6 +79,8 @@ class WorkerNode:
             worker_id, settings.slots, settings.memory_limit, self._network, self._runner
         )
         self._scheduler.state.resources = ResourceQueue(settings.pool, settings.resources)
+        if self._runner.installer:
+            self._scheduler.set_installer(self._runner.installer)
         self._speeds = start_speed_reporter(self._scheduler, self._network, self._runner.data_plane)
         self._registration: asyncio.Future[None] = self._loop.create_future()
         self._drain_request = asyncio.Event()

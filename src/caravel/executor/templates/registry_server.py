@@ -57,6 +57,7 @@ async def _answer_request(
     with contextlib.closing(writer), contextlib.suppress(OSError, msgspec.DecodeError):
         request = msgspec.json.decode(await reader.readline(), type=SpawnerRequest)
         if request.requires_isolation and get_secret_exposure().describe_exposure():
-            # Imports and variables can run code. The executor then declines the task.
-            request = SpawnerRequest(request.settings)
+            # Imports, variables and packages can run code. The executor then declines the task.
+            settings = msgspec.structs.replace(request.settings, package_directory="")
+            request = SpawnerRequest(settings)
         writer.write(encode_line(await registry.find_spawner(request)))

@@ -18,6 +18,7 @@ from typing import NoReturn
 import msgspec
 
 from caravel.executor.heap import measure_process_size
+from caravel.executor.package_directory import activate_package_directory
 from caravel.executor.templates.fork_safety import ForkSafetyCheck
 from caravel.executor.templates.import_variables import VariableRecorder
 from caravel.executor.templates.sockets import open_listener
@@ -86,6 +87,7 @@ def _import_modules(request: ForkTemplate, connection: socket.socket) -> Templat
         else:
             os.environb[variable_name] = value
     time.tzset()
+    activate_package_directory(request.settings.package_directory)
     initial_size = measure_process_size()
     deadline = time.monotonic() + _MIN_IMPORT_DURATION_S
     recorder, safety_check = VariableRecorder(), ForkSafetyCheck()

@@ -11,9 +11,11 @@ from collections.abc import Callable, Container, Iterable
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import RunId, WorkerId, get_cpu_type, get_worker_host
 from caravel.protocol.limits import DECLINED_RUN_TIMEOUT_S
+from caravel.protocol.package_locks import RESOLUTION_ERROR_NAME, is_lock_complete
 from caravel.protocol.placement import TaskHandle
 from caravel.protocol.resources import Need
 from caravel.store.commands import AbandonDeclinedTask
+from caravel.store.leader.package_selection import can_provide_packages, has_run_packages
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.runs.needs import find_need
 from caravel.store.runs.run import ActiveRun
@@ -38,6 +40,18 @@ def _pop_indices(task_indices: deque[int], max_count: int) -> list[int]:
 def _should_pin_task(run: ActiveRun, task_index: int) -> bool:
     """A restore that no worker has failed may move to an idler worker with the same CPU type."""
     return run.record.outputs[task_index] is None or bool(run.list_excluded_workers(task_index))
+
+
+def _has_declined(run: ActiveRun, task_index: int, session: WorkerSession) -> bool:
+    """After one worker's resolution has failed, those that would need the same one do not try."""
+    if (decline := run.record.declines.get(run.get_template_index(task_index))) is None:
+        return False
+    worker, template = session.registration, run.get_template(task_index)
+    return worker.worker_id in decline.worker_ids or (
+        decline.first_failure.type_name == RESOLUTION_ERROR_NAME
+        and not is_lock_complete(template.package_lock, template.package_versions)
+        and not has_run_packages(worker, template)
+    )
 
 
 def _select_free_sessions(
@@ -213,7 +227,6 @@ class DirectedOffers:
 
     def _choose_session(self, run: ActiveRun, task_index: int) -> WorkerSession | None:
         """Prefer a worker, then a host, that has not failed the task, then the producer's CPU."""
-        declined_ids = run.get_declining_workers(task_index)
         faults = run.record.fault_counts.get(task_index)
         failed_ids = faults.worker_errors if faults else {}
         failed_hosts = set(map(get_worker_host, failed_ids))
@@ -221,7 +234,7 @@ class DirectedOffers:
         best_session, best_rank = None, (True, True, True, True)
         sessions = self._list_capable_sessions(run, task_index)
         candidates: Iterable[WorkerSession]
-        candidates = (item for item in sessions if item.load.worker_id not in declined_ids)
+        candidates = (item for item in sessions if not _has_declined(run, task_index, item))
         if any(error.startswith(StorageFullError.__name__) for error in failed_ids.values()):
             candidates = _select_free_sessions(list(candidates), failed_ids)
         for session in itertools.islice(
@@ -267,9 +280,13 @@ class DirectedOffers:
                 declines[task_index] = start_time, worker_count
 
     def _is_permanently_declined(self, run: ActiveRun, task_index: int) -> bool:
-        worker_ids = {item.load.worker_id for item in self._list_capable_sessions(run, task_index)}
-        if not worker_ids or worker_ids.difference(run.get_declining_workers(task_index)):
-            return False  # As any other task, it waits for a worker.
+        sessions = list(self._list_capable_sessions(run, task_index))
+        if not all(_has_declined(run, task_index, item) for item in sessions):
+            return False
+        template = run.get_template(task_index)
+        if not any(can_provide_packages(item.registration, template) for item in sessions):
+            self._runs[run.run_id].declines.pop(task_index, None)
+            return False  # As in an empty pool, it waits for a worker.
         # A worker that has just disconnected may be the only suitable one, and may return.
         now, declines = time.monotonic(), self._runs[run.run_id].declines
         start_time = declines[task_index][0] if task_index in declines else now

@@ -16,6 +16,7 @@ from caravel.protocol.resources import (
 from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.tasks import STORE_UNREACHABLE_TYPE_NAME
 from caravel.store.leader.need_checks import describe_unmet_size
+from caravel.store.leader.package_selection import describe_package_wait
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import RunRecord
 from caravel.store.runs.table import RunTable
@@ -115,6 +116,8 @@ def describe_stall(
         return None
     assignments = dict(itertools.islice(record.assignments.items(), MAX_INSPECTED_TASK_COUNT))
     owners = {assignment.owner for assignment in assignments.values()}
+    if reason := describe_package_wait(record, owners, registry):
+        return reason
     if assignments and all(assignment.delay_s for assignment in assignments.values()):
         return "its ready tasks wait for their retry delay"
     if owners == {None} and record.declines:

@@ -27,13 +27,13 @@ from caravel.protocol.errors import (
     RunStateError,
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
+from caravel.protocol.package_locks import MAX_LOCK_LENGTH, find_lock_conflict, parse_requirements
 from caravel.protocol.package_versions import (
     find_changed_package,
     find_replaced_library,
     find_unsatisfied_package,
     pin_reused_versions,
     remove_digests,
-    select_package_versions,
 )
 from caravel.protocol.plan import USER_KEY_SIZE, Plan, TaskTemplate
 from caravel.protocol.plan_validation import validate_plan
@@ -43,6 +43,7 @@ from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.shard_map import IDEMPOTENCY_SHARD_INDEX
 from caravel.protocol.usage_messages import ListUsage
 from caravel.protocol.versions import PYTHON_VERSION
+from caravel.protocol.worker_messages import Register
 from caravel.raft.node import RaftNode
 from caravel.store.commands import AddRetry, AddRun
 from caravel.store.leader.admission import AdmissionControl
@@ -50,6 +51,11 @@ from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.command_checks import MAX_OPERATION_SIZE
 from caravel.store.leader.need_checks import check_needs
 from caravel.store.leader.output_imports import OutputCopier, validate_imports
+from caravel.store.leader.package_selection import (
+    can_provide_packages,
+    find_changed_requirement,
+    select_run_versions,
+)
 from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
@@ -115,6 +121,7 @@ class RunSubmissions:
         header.reuse_of = request.reuse_of and parse_run_id(request.reuse_of)
         header.rerun_reasons = _validate_reasons(request.rerun_reasons)
         fingerprint = request.graph_fingerprint
+        requirements = request.requirements = parse_requirements(request.requirements)
 
         async def prepare_operation() -> AddRun:
             # After an election, the workers that are still connecting determine the versions.
@@ -124,14 +131,18 @@ class RunSubmissions:
                 await asyncio.sleep(WORKER_POLL_INTERVAL_S)
             plan.python_version = get_minor_version(request.python_version)
             versions = await self._check_workers(plan, header.pool, request)
-            if request.imports is not None:
-                reused_versions = request.imports.package_versions
-                versions = pin_reused_versions(versions, request.package_versions, reused_versions)
+            change, lock = None, ""
+            if request.imports is not None and header.reuse_of:
+                versions, change, lock = _compare_reused_packages(
+                    versions, request, request.imports
+                )
             plan.templates = _replace_template_fields(
                 plan,
                 requires_isolation=bool(principal.credential_id),
                 client_key=_compute_client_key(principal, user, request.client_id),
                 package_versions=versions,
+                package_requirements=requirements,
+                package_lock=lock,
             )
             operation = AddRun(header, plan, 0, request.receipts, key, fingerprint)
             if _check_operation_size(operation, MAX_OPERATION_SIZE) > MAX_INLINE_VALIDATION_SIZE:
@@ -140,16 +151,15 @@ class RunSubmissions:
                 validate_plan(plan)
             if request.imports is not None:
                 imports = request.imports
-                name = find_changed_package(reused_versions, versions)
-                if name := name or find_replaced_library(reused_versions, request.package_versions):
+                if change:
                     if imports.is_required:
                         raise IncompatibleVersionError(
-                            f"the workers have {name}, so reuse={header.reuse_of} would read and "
+                            f"the workers have {change}, so reuse={header.reuse_of} would read and "
                             "update its finished partitions again; install the earlier build"
                         )
                     # Equal tasks use packages that both runs list, so nothing can be reused.
                     imports = RunImports(imports.referenced_outputs)
-                    header.rerun_reasons = [RerunReason("", "package", name, plan.task_count, 0)]
+                    header.rerun_reasons = [RerunReason("", "package", change, plan.task_count, 0)]
                 operation.imports = imports
                 await asyncio.to_thread(validate_imports, imports, plan, issue_token)
                 operation.copy_receipts = await self._copier.copy_outputs(imports)
@@ -213,8 +223,9 @@ class RunSubmissions:
             header.rerun_reasons = [RerunReason("", "package", change, record.plan.task_count, 0)]
         # A retry has its own executors: their state may be what failed the run.
         client_key = _compute_client_key(principal, header.user, new_run_id.encode())
+        lock = "" if change else record.plan.templates[0].package_lock
         templates = _replace_template_fields(
-            record.plan, client_key=client_key, package_versions=versions
+            record.plan, client_key=client_key, package_versions=versions, package_lock=lock
         )
         plan = msgspec.structs.replace(record.plan, templates=templates)
         record = msgspec.structs.replace(record, plan=plan)
@@ -297,24 +308,28 @@ class RunSubmissions:
                     f"{field} has length={len(text)}, over max_name_length={limits.MAX_NAME_LENGTH}"
                 )
 
-    def _list_worker_versions(self, plan: Plan, pool: str) -> list[str]:
+    def _list_workers(self, plan: Plan, pool: str) -> list[Register]:
         return [
-            registration.package_versions
+            registration
             for session in self._registry.sessions.values()
             if (registration := session.registration).pool == pool
             and registration.python_version == plan.python_version
             and not session.heartbeat.is_draining
         ]
 
-    def _select_versions(self, client_versions: str, plan: Plan, pool: str) -> str:
-        worker_versions = self._list_worker_versions(plan, pool)
-        return select_package_versions(client_versions, worker_versions, self._has_all_workers())
+    def _select_versions(
+        self, client_versions: str, plan: Plan, pool: str, requirements: tuple[str, ...] = ()
+    ) -> str:
+        workers = self._list_workers(plan, pool)
+        return select_run_versions(client_versions, requirements, workers, self._has_all_workers())
 
     async def _select_retry_versions(self, plan: Plan, pool: str) -> str:
-        """Keep the builds of the failed run, unless the pool has only workers with others."""
+        """Keep the builds of the failed run, unless no worker has them or installs packages."""
         run_versions = plan.templates[0].package_versions
-        while (texts := set(self._list_worker_versions(plan, pool))) and all(
-            find_unsatisfied_package(run_versions, text) for text in texts
+        while (
+            not plan.templates[0].package_requirements
+            and (workers := self._list_workers(plan, pool))
+            and not any(can_provide_packages(worker, plan.templates[0]) for worker in workers)
         ):
             if self._has_all_workers() and time.monotonic() >= self._worker_return_deadline:
                 return self._select_versions(remove_digests(run_versions), plan, pool)
@@ -331,7 +346,7 @@ class RunSubmissions:
         def select_versions() -> str:
             self._check_python_version(request.python_version)
             check_needs(plan, pool, self._registry, self._state)
-            return self._select_versions(request.package_versions, plan, pool)
+            return self._select_versions(request.package_versions, plan, pool, request.requirements)
 
         return await self._wait_for_workers(select_versions)
 
@@ -356,6 +371,23 @@ class RunSubmissions:
                 f"the client runs Python {client_version:.20} and the cluster runs Python "
                 f"{', '.join(versions)}; pickled code needs the same minor version"
             )
+
+
+def _compare_reused_packages(
+    versions: str, request: SubmitRun, imports: RunImports
+) -> tuple[str, str | None, str]:
+    """Return the run's versions, the package that prevents any reuse, and the run's first lock."""
+    reused_versions, lock = imports.package_versions, imports.package_lock
+    if len(lock) > 2 * MAX_LOCK_LENGTH:  # Its digests add to a resolution's length.
+        raise InvalidArgumentError(f"the reused run's package_lock has length={len(lock)}")
+    versions = pin_reused_versions(versions, request.package_versions, reused_versions)
+    change = (
+        find_changed_package(reused_versions, versions)
+        or find_replaced_library(reused_versions, request.package_versions)
+        or find_changed_requirement(imports, request.requirements)
+        or find_lock_conflict(lock, versions)
+    )
+    return versions, change, "" if change else lock
 
 
 def _validate_reasons(reasons: list[RerunReason]) -> list[RerunReason]:

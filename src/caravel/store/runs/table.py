@@ -17,6 +17,7 @@ from caravel.protocol.worker_messages import (
     CommitTask,
     FailAttempt,
     FinishSave,
+    LockPackages,
     RestoreOutputs,
 )
 from caravel.store.runs import attempts, recovery, restores
@@ -25,6 +26,7 @@ from caravel.store.runs.commits import commit_task, finish_save
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.expansions import add_expansion
 from caravel.store.runs.lineage import expect_restores
+from caravel.store.runs.package_locks import lock_packages
 from caravel.store.runs.record import (
     RunHeader,
     RunRecord,
@@ -117,6 +119,8 @@ class RunTable:
                 result = run.build_result(
                     command.request_id, restores.restore_outputs(run, command), 0
                 )
+            elif isinstance(command, LockPackages):
+                result = lock_packages(run, command)
             elif isinstance(command, FailAttempt):
                 attempts.fail_attempt(run, command)
                 result = CommandResult(command.request_id, [], [])

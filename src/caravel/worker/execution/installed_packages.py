@@ -13,6 +13,7 @@ from caravel.protocol.package_versions import (
     parse_package_versions,
     satisfies_version,
 )
+from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import TaskFailure
 from caravel.serialization.context.distributions import read_installed_versions
 
@@ -25,15 +26,39 @@ class InstalledPackages:
     def __init__(self) -> None:
         self._modification_times = _read_modification_times()
         self._initial_versions = self._current_versions = read_installed_versions()
+        self.initial_text = format_package_versions(self._initial_versions)
         self._scanned_at = time.monotonic()
+        self._missing_versions: dict[str, dict[str, str]] = {}
         self._mismatches: dict[str, str | None] = {}
         self._unpinned_texts: dict[str, str] = {}
+
+    def check_template(self, template: TaskTemplate) -> TaskFailure | None:
+        """The scheduler has removed the requirements of a task that has an environment."""
+        if template.package_requirements:
+            message = (
+                f"the run has requirements, but the worker on host={socket.gethostname()} was "
+                "started without --install-packages"
+            )
+            return TaskFailure("declined", IncompatibleVersionError.__name__, message)
+        return self.check_versions(template.package_versions)
+
+    def find_missing_versions(self, required_text: str) -> dict[str, str]:
+        """Return the items of `required_text` that this worker lacks, or has in another build."""
+        if time.monotonic() - self._scanned_at >= RESCAN_INTERVAL_S:
+            self._rescan_versions()
+        if required_text not in self._missing_versions:
+            self._missing_versions[required_text] = {
+                name: version
+                for name, version in parse_package_versions(required_text).items()
+                if name not in self._current_versions
+                or self._describe_mismatch(f"{name}=={version}")
+            }
+        return self._missing_versions[required_text]
 
     def check_versions(self, required_text: str) -> TaskFailure | None:
         if not required_text:
             return None
-        if (now := time.monotonic()) - self._scanned_at >= RESCAN_INTERVAL_S:
-            self._scanned_at = now
+        if time.monotonic() - self._scanned_at >= RESCAN_INTERVAL_S:
             self._rescan_versions()
         if required_text not in self._mismatches:
             self._mismatches[required_text] = self._describe_mismatch(required_text)
@@ -43,11 +68,13 @@ class InstalledPackages:
 
     def _rescan_versions(self) -> None:
         """A scan costs as much as several tasks, so it is skipped if no directory has changed."""
+        self._scanned_at = time.monotonic()
         if (modification_times := _read_modification_times()) != self._modification_times:
             self._modification_times = modification_times
             self._current_versions = read_installed_versions()
             self._initial_versions = {**self._current_versions, **self._initial_versions}
         self._mismatches.clear()
+        self._missing_versions.clear()
         self._unpinned_texts.clear()
 
     def describe_unpinned_versions(self, required_text: str) -> str:

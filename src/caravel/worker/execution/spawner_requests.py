@@ -36,6 +36,8 @@ class SpawnerRequests:
         owner, _, cpu_count, gpu_devices = execution.executor_key
         module_names, variables = self._get_environment(execution)
         settings = build_executor_settings(self._memory_share, cpu_count)
+        if directory := execution.spec.package_directory:
+            settings = msgspec.structs.replace(settings, package_directory=directory)
         if self._has_gpus:
             settings = msgspec.structs.replace(settings, gpu_devices=gpu_devices)
             variables = tuple(item for item in variables if item[0] != b"CUDA_VISIBLE_DEVICES")

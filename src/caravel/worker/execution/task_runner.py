@@ -48,6 +48,7 @@ from caravel.worker.execution.output_publication import OutputPublisher
 from caravel.worker.execution.output_spreading import OutputSpreader
 from caravel.worker.execution.secret_links import SecretLinks
 from caravel.worker.execution.storage_failures import build_storage_failure
+from caravel.worker.packages.installer import PackageInstaller
 from caravel.worker.scheduling.runner import RunnerListener
 
 # A longer task would hold a larger extent only to save a negligible `AllocateOutput` round trip.
@@ -89,6 +90,8 @@ class TaskRunner:
         self.cancel_start = self._pool.cancel_start
         self.list_running_logs = self._pool.list_running_logs
         self._packages = InstalledPackages()
+        cache = settings.package_cache
+        self.installer = PackageInstaller(cache, self._packages) if cache else None
         self._secret_links = SecretLinks()
         self._coroutines = CoroutineGroups()
         self._stager = InputStager(
@@ -120,13 +123,15 @@ class TaskRunner:
     def close(self) -> None:
         self._coroutines.cancel_all()
         self._pool.close()
+        if self.installer:
+            self.installer.close()
         self.data_plane.close()
 
     def _check_template(self, template: TaskTemplate) -> TaskFailure | None:
         """Return the failure with which this worker declines its tasks."""
         if template.requires_isolation and (failure := self._secret_links.check_targets()):
             return failure
-        return self._packages.check_versions(template.package_versions)
+        return self._packages.check_template(template)
 
     def _get_loadable_code(self, template: TaskTemplate) -> tuple[bytes, bytes | None] | None:
         if self._check_template(template):
@@ -218,6 +223,8 @@ class TaskRunner:
         self._pool.cancel_run(run_id)
         self.data_plane.release_run(run_id)
         self._stager.release_run(run_id)
+        if self.installer:
+            self.installer.release_run(run_id)
 
     def is_memory_scarce(self) -> bool:
         return self._store.memory.is_memory_scarce()
@@ -231,6 +238,7 @@ class TaskRunner:
             "worker_slot_held_seconds_total": self._slot_held_s,
             "worker_function_seconds_total": self._function_s,
             **self.data_plane.get_metrics(),
+            **(self.installer.get_metrics() if self.installer else {}),
         }
 
     def get_memory_size(self) -> int:

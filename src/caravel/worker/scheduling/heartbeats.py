@@ -205,6 +205,9 @@ class HeartbeatExchange:
                 and (elapsed_s := shard.last_sent_at - task.started_at) > HEARTBEAT_INTERVAL_S
             ],
             held_outputs=self._list_held_outputs(runs, is_complete),
+            installing_run_ids=[
+                run.run_id for run in state.installing_runs if run.shard_index == shard_index
+            ],
             running_task_count=sum([x.run.shard_index == shard_index for x in state.slot_holders]),
             busy_resources=state.resources.list_busy_resources(),
         )

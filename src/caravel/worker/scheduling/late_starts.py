@@ -1,4 +1,6 @@
-"""Moves a task that has a slot, but has waited long for an executor, to a peer with its code."""
+"""Moves a task that has waited long for an executor or an environment to a peer that has one."""
+
+import itertools
 
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.worker_messages import LateStart, PreparedPeers
@@ -6,9 +8,10 @@ from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.moves import TaskMover
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
-from caravel.worker.scheduling.tasks import RUNNING, LocalTask
+from caravel.worker.scheduling.tasks import INSTALLING, RUNNING, LocalTask
 
 MIN_LATE_START_S = 1.0
+MAX_MOVED_INSTALLING_COUNT = 256  # Per run and tick.
 LATE_START_DELAY_FACTOR = 10  # On a saturated machine, every start takes long.
 
 
@@ -50,4 +53,11 @@ class LateStarts:
                 and self._runner.is_awaiting_executor(spec)
             ):
                 groups.setdefault((spec.run_id, task.estimate.template_index), []).append(task)
+        for run, started_at in state.installing_runs.items():
+            if run.is_suspended or now - started_at <= limit_s:
+                continue
+            tasks = (x for x in run.tasks.values() if x.state is INSTALLING and not x.is_pinned)
+            for task in itertools.islice(tasks, MAX_MOVED_INSTALLING_COUNT):
+                task.started_at = started_at
+                groups.setdefault((run.run_id, task.estimate.template_index), []).append(task)
         return groups

@@ -1,6 +1,6 @@
 """Applies the policy to tasks that have become ready, and delegates those that go to peers."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -60,6 +60,7 @@ class Placer:
 
     def __init__(self, state: WorkerState, host: SchedulerHost, runner: Runner) -> None:
         self.delegation_count = 0
+        self.on_task_added: Callable[[LocalTask], None] | None = None
         self._state = state
         self._host = host
         self._runner = runner
@@ -178,6 +179,8 @@ class Placer:
                 self.remove_task(task)
             if state.can_run(spec) and not state.is_draining:
                 state.add_task(run, spec, is_pinned)
+                if self.on_task_added:
+                    self.on_task_added(run.tasks[spec.task_index])
 
     def _must_place(self, run: LocalRun, spec: TaskSpec) -> bool:
         """A task that is ready at its home stays there without a decision."""

@@ -26,6 +26,7 @@ from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S, HeartbeatExchange
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.installs import Installer, PackageInstalls
 from caravel.worker.scheduling.late_starts import LateStarts
 from caravel.worker.scheduling.loads import LoadReporter
 from caravel.worker.scheduling.moves import TaskMover
@@ -69,6 +70,12 @@ class Scheduler:
         self.dispatcher.check_ownership = self._heartbeats.check_ownership
         self._hand_overs: dict[RunId, tuple[WorkerId, float]] = {}  # The peer, and the expiry time.
         self._has_poll_timer = False
+
+    def set_installer(self, installer: Installer) -> None:
+        installs = PackageInstalls(
+            self.state, self._host, installer, self._commands, self.dispatcher, self._advance
+        )
+        self.placer.on_task_added = installs.admit_task
 
     def handle_store_connect(self, shard_index: int) -> None:
         self._heartbeats.handle_connect(shard_index)

@@ -66,6 +66,7 @@ class WorkerState:
         self.speed = WorkerSpeed()
         self.deferred_tasks: dict[LocalRun, deque[LocalTask]] = {}  # By position.
         self.expiry_times: dict[LocalTask, float] = {}  # Of the states FETCHING and RESERVING.
+        self.installing_runs: dict[LocalRun, float] = {}  # When the build of each began.
         self.link_idle_at = 0.0  # When the requested inputs should have arrived.
         self.is_draining = False
         self.suspended_shard_indices: set[int] = set()
@@ -114,6 +115,7 @@ class WorkerState:
         for task in list(run.tasks.values()):
             self.set_task_state(task, ABSENT)
         self.outputs.remove_run(run)
+        self.installing_runs.pop(run, None)
         self.collections.remove_run(run.run_id)
         run.blocked_tasks.clear()
         self.finished_tasks = [task for task in self.finished_tasks if task.run is not run]

@@ -14,6 +14,7 @@ from caravel.protocol.tasks import OutputReference, TaskOutput, TaskSpec
 
 class TaskState(enum.IntEnum):
     ABSENT = enum.auto()  # Before the worker holds the task, and afterwards.
+    INSTALLING = enum.auto()  # The worker is building its run's package environment.
     DEFERRED = enum.auto()  # Its output would not fit in memory yet.
     QUEUED = enum.auto()
     FETCHING = enum.auto()
@@ -30,6 +31,7 @@ class TaskState(enum.IntEnum):
 
 (
     ABSENT,
+    INSTALLING,
     DEFERRED,
     QUEUED,
     FETCHING,
@@ -46,8 +48,9 @@ class TaskState(enum.IntEnum):
 
 TRANSITIONS = {
     ABSENT: {QUEUED},
+    INSTALLING: {ABSENT, QUEUED, REPORTING},
     DEFERRED: {ABSENT, QUEUED},
-    QUEUED: {ABSENT, DEFERRED, FETCHING, RUNNABLE, BATCHED},
+    QUEUED: {ABSENT, INSTALLING, DEFERRED, FETCHING, RUNNABLE, BATCHED},
     FETCHING: {ABSENT, RUNNABLE, STALLED, BLOCKED, REPORTING},
     STALLED: {ABSENT, RUNNABLE, BLOCKED, REPORTING},
     BLOCKED: {ABSENT, QUEUED},
@@ -61,7 +64,13 @@ TRANSITIONS = {
 }
 QUEUE_STATES = frozenset({QUEUED, FETCHING, RUNNABLE})
 SLOT_STATES = frozenset({STARTING, RUNNING, RESERVING})
-WAITING_STATES = QUEUE_STATES | {DEFERRED, STALLED, BLOCKED}
+WAITING_STATES = QUEUE_STATES | {INSTALLING, DEFERRED, STALLED, BLOCKED}
+
+
+class PackageEnvironment(msgspec.Struct, frozen=True):
+    directory: str  # This and `key` are empty if the worker itself has every locked package.
+    key: bytes
+    own_versions: str  # The locked packages that are not in `directory`.
 
 
 @dataclass(slots=True, eq=False)
@@ -100,6 +109,8 @@ class LocalRun:
         default_factory=dict
     )
     moved_outputs: dict[int, OutputReference] = field(default_factory=dict)
+    # By `package_versions`. None while it is being built.
+    environments: dict[str, PackageEnvironment | None] = field(default_factory=dict)
 
     def get_position(self, task_index: int) -> tuple[float, int]:
         """Return a key for the depth-first order, in which a returned graph follows its parent."""

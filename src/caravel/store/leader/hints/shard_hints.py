@@ -213,6 +213,7 @@ class ShardHints:
         if function_id not in self._priors:
             return
         peers = self._sample_peers(session, limits.LOAD_SAMPLE_SIZE, [], [])
+        peers = [x for x in peers if request.run_id not in x.heartbeat.installing_run_ids]
         if loads := session.list_peer_loads([x for x in peers if function_id in x.known_blob_ids]):
             session.connection.send(PreparedPeers(request.run_id, request.template_index, loads))
 

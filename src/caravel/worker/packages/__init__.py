@@ -1,0 +1,1 @@
+"""Builds and caches the package environments of runs. See docs/packages.md."""
