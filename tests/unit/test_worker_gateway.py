@@ -21,6 +21,7 @@ from caravel.protocol.worker_messages import (
     Register,
 )
 from caravel.store.commands import ReleaseWorker
+from caravel.store.leader.sessions import MAX_SAMPLED_SILENCE_TICK_COUNT
 from caravel.store.leader.stalls import describe_stall
 from caravel.store.leader.worker_gateway import (
     ACTIVE_SILENCE_TICK_COUNT,
@@ -174,6 +175,16 @@ def test_silence_timeout_is_short_again_after_congestion(lost_count):
     run_ticks(gateway, 110, dict.fromkeys(sessions, 7) | {sessions[-1]: 18})
     run_ticks(gateway, ACTIVE_SILENCE_TICK_COUNT, dict.fromkeys(sessions[lost_count:], 7))
     assert [session for session in sessions if session.is_suspected] == sessions[:lost_count]
+
+
+@pytest.mark.parametrize("is_owner", [False, True])
+def test_silent_busy_worker_is_a_candidate_unless_it_owns_a_task_of_the_shard(is_owner):
+    gateway, (busy, sender) = start_busy_workers(2)
+    busy.load.slot_times_s = [1.0] * busy.load.slot_count
+    ownership = gateway._state.table.runs[RUN_ID].ownership
+    ownership.is_owner.return_value = ownership.is_participant.return_value = is_owner
+    run_ticks(gateway, MAX_SAMPLED_SILENCE_TICK_COUNT, {sender: 1})
+    assert bool(sender.list_peer_loads([busy])) != is_owner
 
 
 @pytest.mark.parametrize("is_holder", [False, True])

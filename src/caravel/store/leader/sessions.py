@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 
 # A worker with tasks sends something more often, so samples leave it out after this silence.
 MAX_SAMPLED_SILENCE_TICK_COUNT = 13
+MAX_SAMPLED_OVERDUE_TICK_COUNT = 10  # The count of such a worker at the last check before that.
 MIN_PROBED_SILENCE_TICK_COUNT = 3
 # If this many hosts are late within the interval, others are probably lost too, so all are probed.
 MIN_CORRELATED_HOST_COUNT = 3
@@ -126,6 +127,7 @@ class WorkerSession:
         backlogs[-1].work_s += backlog.work_s
 
     def list_peer_loads(self, peers: Iterable["WorkerSession"]) -> list[Load]:
+        """Omit overdue workers. One that owns no task of this shard has no reason to report."""
         loads, now = [], time.monotonic()
         for peer in dict.fromkeys(peers):
             if (
@@ -133,7 +135,7 @@ class WorkerSession:
                 and not peer.is_probed
                 and (
                     peer.silent_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT
-                    or (peer.overdue_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT and peer.is_idle())
+                    or peer.overdue_tick_count < MAX_SAMPLED_OVERDUE_TICK_COUNT
                 )
             ):
                 peer.load.age_s = now - peer.load_at
