@@ -8,6 +8,7 @@ import pytest
 from caravel.protocol.limits import MIB
 from caravel.store.leader.hints import homes
 from caravel.worker.scheduling.loads import measure_load
+from caravel.worker.scheduling.placement import Placer
 from tests.faults.harness.graphs import build_fan_in, build_stencil
 from tests.simulation.promises import PromiseChecker
 from tests.simulation.runner import SimulatedRunner
@@ -126,6 +127,14 @@ def test_groups_of_a_lost_worker_get_new_homes_as_groups(start_system):
     wait_for_completion(system, get_record)
     assert {task.execution_count for task in system.workloads[run_id].tasks[:24]} == {2}
     assert len(set(list_workers(system, run_id)[:25])) == 1
+
+
+def test_join_whose_inputs_are_all_on_one_worker_gets_no_collector(start_system, monkeypatch):
+    system, messages = start_system(worker_count=1), []
+    monkeypatch.setattr(Placer, "choose_collector", lambda _, message: messages.append(message))
+    shape = build_merged_chains(4, length=1)
+    wait_for_completion(system, submit_run(system, shape, 0.1, "user", output_size=4 * MIB))
+    assert not messages
 
 
 def test_collector_reserves_the_inputs_of_its_join(start_system, missing_counts):

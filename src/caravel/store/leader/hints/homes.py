@@ -152,7 +152,8 @@ class RunHomes:
             if home is None and len(successors) <= MAX_NARROW_DEGREE and not local_count:
                 is_wide = input_count > MAX_NARROW_DEGREE
                 if is_wide or input_count * output.size >= MIN_COLLECTED_SIZE:
-                    opened_indices.append(join_index)
+                    if is_wide or not self._has_all_inputs(output.holder, join_index):
+                        opened_indices.append(join_index)
                 elif (owner := self._find_last_committer(join_index)) and can_collect(
                     owner, join_index
                 ):
@@ -187,6 +188,11 @@ class RunHomes:
         del indices[MAX_OPENED_JOINS_PER_INPUT:]
         times.update(dict.fromkeys(indices, now + REOPEN_INTERVAL_S))
         return indices
+
+    def _has_all_inputs(self, worker_id: WorkerId | None, join_index: int) -> bool:
+        """Such a join needs no collector, which would also stay its home if the inputs moved."""
+        input_indices = self._run.get_inputs(join_index)
+        return all(self._find_expected_worker(index) == worker_id for index in input_indices)
 
     def _find_last_committer(self, join_index: int) -> WorkerId | None:
         """Return the owner of the join's only uncommitted input, unless that is a broadcast."""
