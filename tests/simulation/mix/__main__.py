@@ -17,6 +17,7 @@ from benchmarks.workloads.mixes import MIXES
 from benchmarks.workloads.shapes import compute_depths
 from tests.simulation import environment
 from tests.simulation.mix.cluster import Cluster
+from tests.simulation.mix.waits import group_tasks_by_worker, measure_critical_path
 from tests.simulation.system_scenario import patch_global_state
 
 SLOT_COUNT = 8
@@ -30,20 +31,6 @@ class RunFigures(NamedTuple):
     slowdown: float
     moved_size: float
     path_times_s: Counter
-
-
-def measure_critical_path(run):
-    def find_last_task(indices):
-        return max(indices, key=lambda item: run.times[item].finished_at, default=None)
-
-    index = find_last_task(range(len(run.shape)))
-    times_s = Counter(save=run.finished_at - run.times[index].finished_at)
-    while index is not None:
-        times, index = run.times[index], find_last_task(run.shape[index])
-        ready_at = run.submitted_at if index is None else run.times[index].finished_at
-        fetch_s = times.runnable_at - times.fetched_at
-        times_s.update(wait=times.started_at - ready_at - fetch_s, fetch=fetch_s)
-    return times_s
 
 
 def simulate_mix(options, seed):
@@ -78,13 +65,14 @@ def simulate_mix(options, seed):
         assert cluster.clock.run_until(
             lambda: all(run.finished_at for _, run, _ in runs), DRAIN_TIMEOUT_S
         )
+    tasks_by_worker = group_tasks_by_worker(cluster.runs.values())
     return [
         RunFigures(
             name,
             len(run.shape),
-            (run.finished_at - run.submitted_at) / bound_s,
+            (run.finished_at - run.submitted_at + options.client_s) / bound_s,
             sum(copy.received_size for copies in run.copies for copy in copies[1:]),
-            measure_critical_path(run),
+            measure_critical_path(run, tasks_by_worker, SLOT_COUNT),
         )
         for name, run, bound_s in runs
     ]
@@ -110,6 +98,7 @@ def parse_options(arguments=None):
     parser.add_argument("--duration", type=float, default=30)
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--link-mb-per-s", type=float, default=300, help="the mean of the workers")
+    parser.add_argument("--client-s", type=float, default=0, help="added to each run's latency")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     return parser.parse_args(arguments)
 

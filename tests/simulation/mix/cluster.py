@@ -27,13 +27,14 @@ from tests.run_driver import build_plan, build_template
 from tests.simulation.connection import get_decoder
 from tests.simulation.environment import Clock
 from tests.simulation.mix.links import Copy, Link, Links
+from tests.simulation.mix.waits import TaskTimes
 from tests.simulation.store import FakeHistory
 
 MESSAGE_LATENCY_S = 0.001
 BATCH_INTERVAL_S = 0.004
 LOG_LATENCY_S = 0.02
-START_DELAY_S = 0.005
-FORK_DELAY_S = 0.02  # If the worker has no idle executor of the run.
+START_DELAY_S = 0.008
+FORK_DELAY_S = 0.03  # If the worker has no idle executor of the run.
 MEMORY_LIMIT = 8 * GIB
 PAIR_RATE = 2e8  # Bytes per second between two machines.
 RATE_ERROR = 0.1  # The standard deviation of the logarithm of a measured link rate.
@@ -115,6 +116,7 @@ class Worker:
         self.scheduler = Scheduler(worker_id, slot_count, MEMORY_LIMIT, self, self)
         measured_rate = link_rate * self._clock.random.lognormvariate(0, RATE_ERROR)
         self.scheduler.state.speed = WorkerSpeed(receive_rate=int(measured_rate))
+        self._add_task, self.scheduler.state.add_task = self.scheduler.state.add_task, self.add_task
         self._events, self._channels = self.scheduler.dispatcher, []
         for shard_index, leader in enumerate(cluster.leaders):
             local, remote = Channel(cluster, StoreToWorker), Channel(cluster, WorkerToStore)
@@ -129,6 +131,13 @@ class Worker:
     def _handle_tick(self):
         self.call_later(HEARTBEAT_INTERVAL_S, self._handle_tick)
         self.scheduler.handle_tick()
+
+    def add_task(self, run, spec, is_pinned):
+        task = self._cluster.runs[spec.run_id].times[spec.task_index]
+        task.worker_id, task.group_index = self.worker_id, spec.group_index
+        task.urgency_key, task.queued_at = run.urgency_key, self._clock.now
+        task.first_queued_at = task.first_queued_at or task.queued_at
+        self._add_task(run, spec, is_pinned)
 
     def get_time(self):
         return self._clock.now
@@ -191,7 +200,9 @@ class Worker:
             self._idle_executor_counts[spec.run_id] -= 1
         else:
             delay_s += FORK_DELAY_S
-        run.times[spec.task_index].started_at = self._clock.now
+        task = run.times[spec.task_index]
+        task.started_at, task.executor_s = self._clock.now, delay_s
+        task.started_key = self.scheduler.state.runs[spec.run_id].urgency_key
         self.call_later(delay_s + run.durations_s[spec.task_index], self._finish_task, run, spec)
 
     def _finish_task(self, run, spec):
@@ -281,10 +292,10 @@ class Cluster:
             durations_s=[durations_s[index] for index in order],
             sizes=[sizes[index] for index in order],
             copies=[[] for _ in order],
-            times=[SimpleNamespace() for _ in order],
             submitted_at=self.clock.now,
             finished_at=None,
         )
+        run.times = [TaskTimes(run) for _ in order]
         templates = {
             name: build_template(name, function_blob_id=name.encode())
             for name in set(function_names)
