@@ -89,12 +89,20 @@ def _select_uncommitted(
     ]
 
 
+def _is_cancelled(info: RunInfo) -> bool:
+    return info.failure is not None and info.failure.task_index is None
+
+
 def _find_last_task(
     info: RunInfo, tasks: Sequence[TaskInfo], running_tasks: Sequence[RunningTask]
 ) -> TaskInfo | None:
     if running_tasks := _select_uncommitted(tasks, running_tasks):
         return tasks[running_tasks[0].index]
-    if info.finished_at is None:
+    if _is_cancelled(info) and (
+        stopped_tasks := [task for task in tasks if task.stopped_attempt_at]
+    ):
+        return min(stopped_tasks, key=lambda task: task.stopped_attempt_at or 0.0)
+    if info.finished_at is None or _is_cancelled(info):
         ready_tasks = [task for task in tasks if task.ready_at is not None and task.digest is None]
         if ready_tasks:
             return min(ready_tasks, key=lambda task: task.ready_at or 0.0)
@@ -141,6 +149,9 @@ def _list_phase_ends(
             if info.finished_at is None:
                 yield task.index, wait_phase, time.time()
             else:
+                if _is_cancelled(info):
+                    start_time = task.stopped_attempt_at or math.inf
+                    yield task.index, wait_phase, min(start_time, info.finished_at)
                 yield task.index, "uncommitted", info.finished_at
             return
         load_start_time = task.started_at - (task.load_s or 0.0)

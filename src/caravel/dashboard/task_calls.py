@@ -5,7 +5,7 @@ from typing import Any
 
 from caravel.client.results import preview_calls
 from caravel.client.router import ShardRouter
-from caravel.protocol.client_messages import CallPage
+from caravel.protocol.client_messages import CallPage, TaskCall
 from caravel.protocol.identifiers import RunId, get_shard_index
 from caravel.protocol.run_data_messages import ListTaskCalls
 
@@ -21,6 +21,8 @@ async def add_task_calls(
     calls = await asyncio.to_thread(preview_calls, page)
     for row, (task_index, *ancestor_indices) in zip(rows, page.traced_indices, strict=False):
         indices = [task_index, *[index for index in ancestor_indices if index in calls][-1:]]
+        if task_index not in calls and len(indices) > 1:  # Else the ancestor would stand for it.
+            calls[task_index] = TaskCall(task_index, row["name"], "...")
         row["calls"] = [
             f"{call.task_name}({call.arguments_text})" for call in map(calls.get, indices) if call
         ]

@@ -198,6 +198,7 @@ class TaskInfo(Record):
     first_attempt_at: float | None = None  # Set if an attempt failed.
     load_s: float | None = None  # In its executor, before `started_at`.
     executor_wait_s: float | None = None  # In its slot, before `load_s`.
+    stopped_attempt_at: float | None = None  # The start of an attempt that its run's end stopped.
 
 
 class TaskLog(Record):

@@ -9,6 +9,14 @@ from caravel.protocol.structs import Message, Record
 MAX_SAMPLE_TIME_COUNT = 16
 
 
+class Attempt(Record):
+    """An attempt that held slots, and committed nothing."""
+
+    task_index: int
+    started_at: float
+    duration_s: float
+
+
 class RunUsage(Record):
     task_count: int = 0
     slot_s: float = 0.0
@@ -42,7 +50,7 @@ class ListUsage(Message):
 class CountHeldSlots(Message):
     """Returns by user the mean number of the pool's slots that their runs held at `times`.
 
-    The slot time of a deleted run, or of a failed attempt, is spread evenly over its run.
+    The slot time of a deleted run is spread evenly over its run.
     """
 
     pool: str

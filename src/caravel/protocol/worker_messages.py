@@ -19,6 +19,7 @@ from caravel.protocol.tasks import (
     TaskOutput,
     TaskSpec,
 )
+from caravel.protocol.usage_messages import Attempt
 
 WORKER_CHANNEL = "worker"
 
@@ -53,6 +54,7 @@ class FailAttempt(TaskCommand):
     task_index: int
     epoch: int
     failure: TaskFailure
+    running_attempts: list[Attempt] = []  # Of other tasks. The leader sets it if the run may end.
 
 
 class RestoreOutputs(TaskCommand):

@@ -18,6 +18,7 @@ from caravel.protocol.resources import Resources
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt
+from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.versions import remove_format_version
 from caravel.protocol.worker_messages import AnyTaskCommand
 from caravel.store.blobs.ledger import CollectBlobs
@@ -54,7 +55,8 @@ class CancelActiveRun(Message):
     user: str
     # What the attempts that the cancellation stops have written and used so far.
     logs: list[TaskLog] = []
-    slot_s: float = 0.0
+    slot_s: float = 0.0  # Only before version 5 of the transitions, which has `attempts`.
+    attempts: list[Attempt] = []
 
 
 class AddPin(Message):

@@ -264,8 +264,8 @@ class ShardState:
                 return self.find_saved_run(header, key, fingerprint) or self._add_run(operation)
             case AddRetry(header=header, idempotency_key=key, graph_fingerprint=fingerprint):
                 return self.find_saved_run(header, key, fingerprint) or self._add_retry(operation)
-            case CancelActiveRun(run_id, user_name, logs, slot_s):
-                self.table.cancel_run(run_id, user_name, logs, slot_s)
+            case CancelActiveRun(run_id, user_name, logs, slot_s, attempts):
+                self.table.cancel_run(run_id, user_name, logs, slot_s, attempts)
             case JoinParts():
                 parts, self._operation_parts = self._operation_parts, []
                 return self._apply_operation(decode_joined_operation(parts))

@@ -9,6 +9,7 @@ from caravel.protocol.client_messages import RunningTask, TaskLog
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_RUN_LOG_SIZE
 from caravel.protocol.run_data_limits import MAX_RUNNING_LOGS_SIZE, RUNNING_LOGS_TIMEOUT_S
+from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.worker_messages import ReadRunningTasks, Register, RunningTasks
 from caravel.store.commands import CancelActiveRun
 from caravel.store.leader.sessions import WorkerRegistry
@@ -42,11 +43,11 @@ class RunningTaskReader:
     async def build_cancellation(self, run: ActiveRun, user: str) -> CancelActiveRun:
         """The workers discard what they know of an attempt once its run has ended."""
         replies = await self._query_owners(run, True)
-        slot_s = sum(
-            task.elapsed_s * run.get_template(task.index).cpu_count
-            for task in _list_tasks(run, replies)
-        )
-        return CancelActiveRun(run.run_id, user, _list_logs(run, replies, MAX_RUN_LOG_SIZE), slot_s)
+        logs = _list_logs(run, replies, MAX_RUN_LOG_SIZE)
+        return CancelActiveRun(run.run_id, user, logs, attempts=_list_attempts(run, replies))
+
+    async def list_attempts(self, run: ActiveRun, timeout_s: float) -> list[Attempt]:
+        return _list_attempts(run, await self._query_owners(run, False, None, timeout_s))
 
     def handle_reply(self, reply: RunningTasks) -> None:
         if future := self._replies.pop(reply.request_id, None):
@@ -95,6 +96,10 @@ def _list_tasks(run: ActiveRun, replies: list[_Reply]) -> list[RunningTask]:
                 )
                 tasks.append(task)
     return sorted(tasks, key=lambda task: task.started_at)
+
+
+def _list_attempts(run: ActiveRun, replies: list[_Reply]) -> list[Attempt]:
+    return [Attempt(x.index, x.started_at, x.elapsed_s) for x in _list_tasks(run, replies)]
 
 
 def _list_logs(run: ActiveRun, replies: list[_Reply], max_size: int) -> list[TaskLog]:

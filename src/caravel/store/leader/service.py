@@ -20,6 +20,7 @@ from caravel.store.leader.blob_pins import PinExchange
 from caravel.store.leader.client_gateway import ClientGateway
 from caravel.store.leader.disk_monitor import DiskMonitor
 from caravel.store.leader.disk_watchdog import DiskWatchdog
+from caravel.store.leader.final_failures import FinalFailures
 from caravel.store.leader.output_imports import OutputCopier
 from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.submissions import RunSubmissions
@@ -51,6 +52,10 @@ class LeaderService:
         self.workers = WorkerGateway(state, self.batcher, get_shards)
         # After an election, one loop iteration reads the resent commands of every worker.
         self.workers.on_activity = raft.send_overdue_heartbeats
+        self._failures = FinalFailures(
+            state.table, self.workers.registry, self.workers.running_tasks, self.batcher.add_command
+        )
+        self.workers.add_failure = self._failures.add_failure
         self.peers = PeerLeaders(shard_index, raft.credentials, get_shards)
         self.peers.on_message = self._handle_peer_message
         self._addresses = AddressExchange(
@@ -119,6 +124,7 @@ class LeaderService:
     def close(self) -> None:
         self._timer.cancel()
         self._disks.close()
+        self._failures.close()
         self.batcher.close()
         self.clients.close()
         self.peers.close()

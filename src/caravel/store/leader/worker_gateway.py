@@ -115,6 +115,7 @@ class WorkerGateway:
         self.speeds = SpeedComparison()
         self.suspicion_count = 0
         self.describe_excess: Callable[[RunId, Plan], str | None] = lambda run_id, plan: None
+        self.add_failure: Callable[[FailAttempt], None] = batcher.add_command
         self.on_activity: Callable[[], None] = lambda: None
         self.compute_upload_allowance: Callable[[int, int], tuple[int, int]] = lambda *_: (0, 0)
         self._state = state
@@ -307,6 +308,8 @@ class WorkerGateway:
                         graph.unmet_need = graph.unmet_need or excess
                 elif type(message) is FailAttempt:
                     self._log_budgets.limit_failure_log(message)
+                    self.add_failure(message)
+                    return
                 add_command(message)
 
         def handle_close() -> None:

@@ -1,5 +1,7 @@
 """Transitions of a run after an attempt that produced no accepted output."""
 
+from collections.abc import Iterable
+
 from caravel.protocol.package_locks import INSTALL_ERROR_NAME, RESOLUTION_ERROR_NAME
 from caravel.protocol.tasks import (
     DISK_HUNG_TYPE_NAME,
@@ -7,6 +9,7 @@ from caravel.protocol.tasks import (
     WORKER_LOST_TYPE_NAME,
     TaskFailure,
 )
+from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.store.runs.record import Decline, FaultCounts
 from caravel.store.runs.restores import abandon_restore
@@ -15,6 +18,7 @@ from caravel.store.runs.run import ActiveRun
 # Part of version 4 of the transitions. A worker whose disk still hangs fails a repeat at once.
 HUNG_DISK_RETRY_DELAY_S = 10.0
 MAX_ALLOWED_MESSAGE_LENGTH = 4096  # Part of version 5.
+MAX_RECORDED_ATTEMPT_COUNT = 65_536  # Likewise.
 
 
 def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
@@ -26,6 +30,10 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         run.append_log(task_index, failure.log_text)
     faults = run.get_fault_counts(task_index)
     record.uncommitted_slot_s += failure.duration_s * run.get_template(task_index).cpu_count
+    has_room = len(record.failed_attempts) < MAX_RECORDED_ATTEMPT_COUNT
+    if failure.duration_s and has_room and run.context.rules.version >= 5:
+        started_at = run.context.now - failure.duration_s
+        record.failed_attempts.append(Attempt(task_index, started_at, failure.duration_s))
     if failure.kind != "declined":
         error_text = f"{failure.type_name}: {failure.message}"
         faults.last_error = error_text[: run.context.rules.min_failure_text_length]
@@ -72,6 +80,8 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         can_retry = is_retryable and faults.failure_count <= retries * execution_count
     if not can_retry:
         abandon_task(run, task_index, failure)
+        if record.finished_at is not None:
+            record_stopped_attempts(run, command.running_attempts)
     elif run.context.rules.version == 1:
         run.ownership.renew_assignment(task_index, command.worker_id)
     else:
@@ -85,6 +95,26 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         if is_repeated_hang:
             delay_s = max(delay_s, HUNG_DISK_RETRY_DELAY_S)
         run.request_directed_offer(task_index, delay_s)
+
+
+def may_end_run(run: ActiveRun, command: FailAttempt) -> bool:
+    """Predict it before `command` is logged. A wrong answer costs only time or usage."""
+    record, task_index, failure = run.record, command.task_index, command.failure
+    if task_index not in record.assignments or record.header.finish_branches:
+        return False
+    template, faults = run.get_template(task_index), record.fault_counts.get(task_index)
+    if failure.kind == "declined" or (template.allows_failure and _is_caused_by_task(failure)):
+        return False
+    attempt_count = faults.failure_count + faults.crash_count if faults else 0
+    return failure.kind == "serialization" or attempt_count >= template.retries
+
+
+def record_stopped_attempts(run: ActiveRun, attempts: Iterable[Attempt]) -> None:
+    for attempt in attempts:
+        if attempt.task_index in run.record.assignments:  # Else it has committed or failed since.
+            cpu_count = run.get_template(attempt.task_index).cpu_count
+            run.record.uncommitted_slot_s += attempt.duration_s * cpu_count
+            run.record.stopped_attempts.append(attempt)
 
 
 def _compute_retry_delay_s(run: ActiveRun, task_index: int, faults: FaultCounts) -> float:

@@ -13,6 +13,7 @@ from caravel.protocol.run_data_messages import ReuseTable
 from caravel.protocol.structs import Record
 from caravel.protocol.task_graph import Expansion
 from caravel.protocol.tasks import OutputReference, TaskFailure
+from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.versions import remove_format_version
 from caravel.store.runs.remainders import RemainderTable
 
@@ -158,6 +159,8 @@ class RunRecord(Record):
     # The tasks with an allowed failure, and their descendants that have become ready.
     tainted_indices: dict[int, None] = {}
     unsaved_indices: dict[int, None] = {}  # Their other inputs, while the holders upload those.
+    failed_attempts: list[Attempt] = []  # The first ones. All count in `uncommitted_slot_s`.
+    stopped_attempts: list[Attempt] = []  # By the run's failure or cancellation. Likewise.
 
 
 def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:

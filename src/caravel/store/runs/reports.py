@@ -118,9 +118,17 @@ def _find_source_run(record: RunRecord, graph: TaskGraph, index: int) -> RunId |
     return run_id or output.source_run_id
 
 
+def _get_stopped_start_times(record: RunRecord) -> dict[int, float]:
+    """Return by task index when the attempt started that the run's end has stopped."""
+    if record.uncommitted_slot_s and not (record.stopped_attempts or record.failed_attempts):
+        # An earlier release has ended the run, and any of its ready tasks may have been running.
+        return dict.fromkeys(record.assignments if record.finished_at else (), record.submitted_at)
+    return {item.task_index: item.started_at for item in record.stopped_attempts}
+
+
 def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
     graph = TaskGraph(record.plan, record.expansions)
-    no_faults = FaultCounts()
+    no_faults, stopped_times = FaultCounts(), _get_stopped_start_times(record)
     tasks = []
     for index in range(max(start, 0), min(stop, len(record.outputs))):
         inputs, parent_index = list(graph.get_inputs(index)), graph.get_parent_index(index)
@@ -173,6 +181,7 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
                 cpus=template.cpu_count,
                 is_stored=output is not None and output.is_stored,
                 last_error=faults.last_error,
+                stopped_attempt_at=stopped_times.get(index),
                 first_attempt_at=faults.first_attempt_at,
                 max_concurrency=limit.max_concurrency if limit else None,
             )

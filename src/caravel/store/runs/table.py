@@ -10,6 +10,7 @@ from caravel.protocol.plan import Plan
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.structs import Record
 from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.worker_messages import (
     AnyTaskCommand,
     ClaimTasks,
@@ -168,10 +169,16 @@ class RunTable:
             plan_restores(run, command)
 
     def cancel_run(
-        self, run_id: RunId, user: str, logs: Iterable[TaskLog] = (), slot_s: float = 0.0
+        self,
+        run_id: RunId,
+        user: str,
+        logs: Iterable[TaskLog] = (),
+        slot_s: float = 0.0,
+        running_attempts: Iterable[Attempt] = (),
     ) -> None:
         if run := self.runs.get(run_id):
             run.record.uncommitted_slot_s += slot_s
+            attempts.record_stopped_attempts(run, running_attempts)
             for log in logs:
                 if log.task_index in run.record.assignments:  # Else its commit had the log.
                     run.append_log(log.task_index, log.text)

@@ -1,7 +1,6 @@
 """What one run has used, derived from its record, so that no commit does any accounting."""
 
 from bisect import bisect_left
-from collections.abc import Iterator
 
 from caravel.protocol.plan import unpack_indices
 from caravel.protocol.ranges import clamp_time
@@ -9,13 +8,14 @@ from caravel.protocol.usage_messages import RunUsage
 from caravel.store.runs.record import Commit, RunRecord
 
 _MAX_SLOT_S = 1e20
+_ROUNDING_ERROR_S = 1e-3
 
 
 def get_uncommitted_slot_s(record: RunRecord) -> float:
     return clamp_time(record.uncommitted_slot_s, _MAX_SLOT_S)
 
 
-def _list_executions(record: RunRecord) -> tuple[list[Commit | None], Iterator[int]]:
+def _list_executions(record: RunRecord) -> tuple[list[Commit | None], list[int]]:
     """Return by task index its commit, unless it was reused, and its slot count."""
     cpu_counts = [template.cpu_count for template in record.plan.templates]
     template_indices = [
@@ -25,7 +25,7 @@ def _list_executions(record: RunRecord) -> tuple[list[Commit | None], Iterator[i
     commits = record.commits.copy()
     for task_index in record.reused_indices:
         commits[task_index] = None
-    return commits, map(cpu_counts.__getitem__, template_indices)
+    return commits, list(map(cpu_counts.__getitem__, template_indices))
 
 
 def count_held_slots(record: RunRecord, sorted_times: list[float]) -> float:
@@ -34,13 +34,18 @@ def count_held_slots(record: RunRecord, sorted_times: list[float]) -> float:
     def count_times(start_time: float, end_time: float) -> int:
         return bisect_left(sorted_times, end_time) - bisect_left(sorted_times, start_time)
 
+    commits, cpu_counts = _list_executions(record)
     slot_count: float = sum(
         cpu_count * count_times(commit.started_at, commit.started_at + commit.duration_s)
-        for commit, cpu_count in zip(*_list_executions(record), strict=True)
+        for commit, cpu_count in zip(commits, cpu_counts, strict=True)
         if commit
     )
-    # The record has only the total duration of failed and cancelled attempts.
-    if slot_s := get_uncommitted_slot_s(record):
+    slot_s = get_uncommitted_slot_s(record)
+    for item in (*record.failed_attempts, *record.stopped_attempts):
+        cpu_count = cpu_counts[item.task_index]
+        slot_count += cpu_count * count_times(item.started_at, item.started_at + item.duration_s)
+        slot_s -= cpu_count * item.duration_s
+    if slot_s > _ROUNDING_ERROR_S:  # Of further attempts, the record has only the total.
         usage = compute_run_usage(record)
         if (span_s := usage.ended_at - usage.started_at) > 0:
             slot_count += slot_s / span_s * count_times(usage.started_at, usage.ended_at)
@@ -65,7 +70,9 @@ def compute_run_usage(record: RunRecord) -> RunUsage:
     # Equal outputs share one blob.
     sizes = {item.digest: item.size for item in record.outputs if item and item.is_stored}
     inline_size = sum([len(item.inline_data or b"") for item in record.outputs if item])
-    started_at = min([commit.started_at for commit in commits if commit], default=submitted_at)
+    start_times = [commit.started_at for commit in commits if commit]
+    start_times += [item.started_at for item in (*record.failed_attempts, *record.stopped_attempts)]
+    started_at = min(start_times, default=submitted_at)
     ended_at = record.finished_at or max(entry_times.values(), default=submitted_at)
     stored_size = sum(sizes.values()) + inline_size
     return RunUsage(task_count, slot_s, wait_s, stored_size, started_at, ended_at)
