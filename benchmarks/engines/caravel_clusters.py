@@ -181,19 +181,32 @@ class CappedCluster(SingleMachineCluster):
             for shard_index, shard_hosts in enumerate(shards)
             for index, host in enumerate(shard_hosts)
         ]
-        worker_arguments = (
+        self._worker_hosts = hosts[options.store_hosts :]
+        self._worker_arguments = (
             f"--slots={options.slots}",
             f"--memory-limit={options.memory_limit_mib}MiB",
         )
-        self._supervisors += [
-            host.start_module("caravel", "worker", f"--name=worker-{index}", *worker_arguments)
-            for index, host in enumerate(hosts[options.store_hosts :])
-        ]
-        if not poll_until(lambda: self.count_workers() >= options.workers, START_TIMEOUT_S, 0.2):
+        self.worker_supervisors = list(map(self._start_worker, range(options.workers)))
+        self._wait_for_workers()
+
+    def replace_worker(self, worker_index: int, *arguments: str) -> None:
+        """Drain the worker, and start another one on its host."""
+        self.worker_supervisors[worker_index].terminate()
+        self.worker_supervisors[worker_index].wait()
+        self.worker_supervisors[worker_index] = self._start_worker(worker_index, *arguments)
+        self._wait_for_workers()
+
+    def _start_worker(self, worker_index: int, *arguments: str) -> subprocess.Popen:
+        arguments = f"--name=worker-{worker_index}", *self._worker_arguments, *arguments
+        return self._worker_hosts[worker_index].start_module("caravel", "worker", *arguments)
+
+    def _wait_for_workers(self) -> None:
+        worker_count = len(self._worker_hosts)
+        if not poll_until(lambda: self.count_workers() >= worker_count, START_TIMEOUT_S, 0.2):
             raise TimeoutError(f"the workers did not register within timeout_s={START_TIMEOUT_S}")
 
     def list_process_roles(self) -> dict[int, str]:
-        return list_node_processes([supervisor.pid for supervisor in self._supervisors])
+        return list_node_processes([x.pid for x in self._supervisors + self.worker_supervisors])
 
     def list_leader_ids(self) -> list[int]:
         reports = probe_replicas(load_cluster_config(self.address), checks_health=False)
@@ -206,8 +219,8 @@ class CappedCluster(SingleMachineCluster):
         return list(list_node_processes(supervisor_ids))
 
     def close(self) -> None:
-        for supervisor in self._supervisors:
+        for supervisor in (supervisors := self._supervisors + self.worker_supervisors):
             supervisor.kill()
-        for supervisor in self._supervisors:
+        for supervisor in supervisors:
             supervisor.wait()
         self._directory.cleanup()
