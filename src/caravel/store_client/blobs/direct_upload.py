@@ -1,7 +1,9 @@
 """A node's uploads of outputs straight to the bucket, and when they use a replica instead."""
 
+import asyncio
 import logging
 import time
+import weakref
 
 from caravel.protocol.blob_messages import (
     BlobsSaved,
@@ -13,6 +15,7 @@ from caravel.protocol.blob_messages import (
     SignUpload,
 )
 from caravel.protocol.errors import BlobTransferError
+from caravel.protocol.identifiers import DIGEST_SIZE
 from caravel.protocol.limits import MAX_CONCURRENT_BUCKET_UPLOADS
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store_client.blobs.bucket_upload import MultipartUpload, check_buffer, put_object
@@ -23,7 +26,8 @@ from caravel.store_client.blobs.sending import BufferSource, ReplicaUpload
 
 logger = logging.getLogger(__name__)
 
-_CONCURRENT_PART_COUNT = MAX_CONCURRENT_BUCKET_UPLOADS * 3 // 4  # The rest is for other outputs.
+# With the rest, a small result passes a map's queue.
+_MAX_RUN_REQUEST_COUNT = MAX_CONCURRENT_BUCKET_UPLOADS // 2
 _TOLERATED_FAILURE_COUNT = 2
 _MAX_DIVERSION_S = 600.0
 
@@ -37,6 +41,7 @@ class DirectUploader:
     def __init__(self) -> None:
         self.diverted_until = 0.0
         self._hedger = RequestHedger(MAX_CONCURRENT_BUCKET_UPLOADS)
+        self._run_slots = weakref.WeakValueDictionary[bytes, asyncio.Semaphore]()
         self._failure_count = 0  # Since the last success.
         self._first_failure_time = 0.0
 
@@ -67,7 +72,8 @@ class DirectUploader:
             if isinstance(upload, SignedUpload) and isinstance(upload.urls, MultipartUrls):
                 saved_upload = upload if await self._upload_parts(upload.urls, source) else None
             else:
-                saved_upload = await self._hedger.run_request(put_to_new_key, source.blob_size)
+                async with self._get_run_slots(source):
+                    saved_upload = await self._hedger.run_request(put_to_new_key, source.blob_size)
             if saved_upload is None:
                 raise BlobTransferError("the bucket's ETag is not the MD5 digest of the upload")
         except BlobTransferError as error:
@@ -84,15 +90,20 @@ class DirectUploader:
         async def upload_remaining_parts(_: int) -> None:
             for part_index in part_indices:
                 offset = part_index * urls.part_size
-                with source.data[offset : offset + urls.part_size] as data:
-                    await upload.upload_part(part_index, data)
+                async with self._get_run_slots(source):
+                    with source.data[offset : offset + urls.part_size] as data:
+                        await upload.upload_part(part_index, data)
 
         # Unlike a window, a shared iterator lets later parts pass a stalled one.
-        part_indices, count = iter(range(len(urls.part_urls))), _CONCURRENT_PART_COUNT
+        part_indices, count = iter(range(len(urls.part_urls))), _MAX_RUN_REQUEST_COUNT
         async with MultipartUpload(urls, self._hedger) as upload:
             await run_pipelined(upload_remaining_parts, range(count), count)
             await check_buffer(source.blob_id, source.data)
             return await upload.complete_upload()
+
+    def _get_run_slots(self, source: BufferSource) -> asyncio.Semaphore:
+        run_key = source.blob_id[1 + DIGEST_SIZE :]  # An output's ID ends in that of its run.
+        return self._run_slots.setdefault(run_key, asyncio.Semaphore(_MAX_RUN_REQUEST_COUNT))
 
     def _record_failure(self, error: BlobTransferError) -> None:
         """Divert for as long as the failures have lasted."""

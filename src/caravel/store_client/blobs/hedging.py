@@ -18,6 +18,7 @@ MAX_ATTEMPT_COUNT = 3
 _LATENESS_FACTOR = 3
 _REQUEST_OVERHEAD_SIZE = MIB  # A request's latency, as bytes.
 _INITIAL_S_PER_BYTE = 0.03 / MIB
+_POLL_INTERVAL_S = 0.1
 _SAMPLE_COUNT = 15
 _REQUESTS_PER_HEDGE = 8
 
@@ -25,6 +26,7 @@ _REQUESTS_PER_HEDGE = 8
 class RequestHedger:
     """A request is late after three times the median of recent ones, in proportion to its size.
 
+    Concurrent requests share a link, so each is charged only its share of the elapsed time.
     At most an eighth of `max_active_count` requests are hedged at once, which bounds the load
     that this adds to a service that has just become slow.
     """
@@ -33,19 +35,25 @@ class RequestHedger:
         self._request_slots = asyncio.Semaphore(max_active_count)
         self._hedge_slots = asyncio.Semaphore(max_active_count // _REQUESTS_PER_HEDGE)
         self._samples_s_per_byte = deque([_INITIAL_S_PER_BYTE], _SAMPLE_COUNT)
+        self._active_count = 0
+        self._shared_time, self._updated_at = 0.0, 0.0
 
     async def run_request(self, attempt: Callable[[], Awaitable[ResultT]], size: int) -> ResultT:
         """Return the first result of `attempt`, which `BlobTransferError` also repeats."""
         size += _REQUEST_OVERHEAD_SIZE
 
         async def time_attempt() -> ResultT:
-            start_time = time.monotonic()
+            start_time = self._advance_shared_time()
             result = await attempt()
-            self._samples_s_per_byte.append((time.monotonic() - start_time) / size)
+            self._samples_s_per_byte.append((self._advance_shared_time() - start_time) / size)
             return result
 
         async with self._request_slots:
-            return await self._race_attempts(time_attempt, size)
+            self._advance_shared_time(added_count=1)
+            try:
+                return await self._race_attempts(time_attempt, size)
+            finally:
+                self._advance_shared_time(added_count=-1)
 
     async def _race_attempts(self, attempt: Callable[[], Awaitable[ResultT]], size: int) -> ResultT:
         tasks: set[asyncio.Task[ResultT]] = set()
@@ -53,10 +61,11 @@ class RequestHedger:
 
         async def wait_until_late() -> None:
             nonlocal has_hedge_slot
-            start_time = time.monotonic()
+            start_time = self._advance_shared_time()
+            await asyncio.sleep(MIN_HEDGE_DELAY_S)
             # The estimate grows while this request waits, if the others are slow too.
-            while (delay_s := start_time + self._estimate_delay_s(size) - time.monotonic()) > 0:
-                await asyncio.sleep(delay_s)
+            while self._advance_shared_time() - start_time < self._estimate_delay_s(size):
+                await asyncio.sleep(_POLL_INTERVAL_S)
             has_hedge_slot = has_hedge_slot or await self._hedge_slots.acquire()
 
         timers: list[asyncio.Task[None]] = []
@@ -82,6 +91,14 @@ class RequestHedger:
                 if has_hedge_slot:
                     self._hedge_slots.release()
 
+    def _advance_shared_time(self, added_count: int = 0) -> float:
+        """Return a clock whose rate is one over the number of active requests."""
+        now = time.monotonic()
+        self._shared_time += (
+            (now - self._updated_at) / self._active_count if self._active_count else 0
+        )
+        self._updated_at, self._active_count = now, self._active_count + added_count
+        return self._shared_time
+
     def _estimate_delay_s(self, size: int) -> float:
-        expected_s = size * statistics.median(self._samples_s_per_byte)
-        return max(MIN_HEDGE_DELAY_S, _LATENESS_FACTOR * expected_s)
+        return _LATENESS_FACTOR * size * statistics.median(self._samples_s_per_byte)
