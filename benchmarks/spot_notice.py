@@ -95,8 +95,7 @@ def measure_notice(cluster: CappedCluster, options: argparse.Namespace, director
             raise AssertionError("a run has a wrong result")
     repeated_count = len(log_file.read_text().split()) - total_count
     print(f"{held_mb=} {sent_mb=} {durations_s=} {repeated_count=}", flush=True)
-    for index in indices:
-        cluster.replace_worker(index)
+    cluster.replace_workers({index: [] for index in indices})
 
 
 def main() -> None:
@@ -109,7 +108,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     with contextlib.closing(CappedCluster(options)) as cluster:
-        cluster.replace_worker(0, "--pool=gate")
+        cluster.replace_workers({0: ["--pool=gate"]})
         for _ in range(options.repeats):
             with tempfile.TemporaryDirectory() as directory:
                 measure_notice(cluster, options, Path(directory))

@@ -72,23 +72,21 @@ class StallBench:
         self._names = {
             f"net:[{path.stat().st_ino}]": path.name for path in Path("/run/netns").iterdir()
         }
-        # Two workers move to pools of their own.
-        for index, pool in enumerate(["copy", "reader"]):
-            cluster.replace_worker(index, f"--pool={pool}")
+        cluster.replace_workers({0: ["--pool=copy"], 1: ["--pool=reader"]})
         [self._reader_namespace] = [
             x for x, name in self._names.items() if name == f"worker{options.store_hosts + 1}"
         ]
         self._import_indices = itertools.count()
 
     def time_scenario(self, name: str, fault: str) -> tuple[float, int]:
-        with tempfile.TemporaryDirectory() as self.directory, self.faults:
+        with tempfile.TemporaryDirectory() as self.directory:
             start_time = time.monotonic()
-            run = getattr(self, f"run_{name}")(fault)
-            with contextlib.suppress(TimeoutError):
+            with self.faults, contextlib.suppress(TimeoutError):
+                run = getattr(self, f"run_{name}")(fault)
                 run.wait(self._options.timeout_s)
+            run.wait(60)
             duration_s = time.monotonic() - start_time
             execution_count = sum(len(self._list_hosts(x)) for x in ("producer", "reader"))
-        run.wait(60)
         for value in run.result():
             if (value if isinstance(value, int) else len(value)) != self._size:
                 raise AssertionError(f"run_id={run.id} has a wrong result")

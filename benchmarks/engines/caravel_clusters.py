@@ -189,11 +189,12 @@ class CappedCluster(SingleMachineCluster):
         self.worker_supervisors = list(map(self._start_worker, range(options.workers)))
         self._wait_for_workers()
 
-    def replace_worker(self, worker_index: int, *arguments: str) -> None:
-        """Drain the worker, and start another one on its host."""
-        self.worker_supervisors[worker_index].terminate()
-        self.worker_supervisors[worker_index].wait()
-        self.worker_supervisors[worker_index] = self._start_worker(worker_index, *arguments)
+    def replace_workers(self, arguments: dict[int, list[str]]) -> None:
+        """Drain the workers of these indices, and start others with `arguments` on their hosts."""
+        for index, worker_arguments in arguments.items():
+            self.worker_supervisors[index].terminate()
+            self.worker_supervisors[index].wait()
+            self.worker_supervisors[index] = self._start_worker(index, *worker_arguments)
         self._wait_for_workers()
 
     def _start_worker(self, worker_index: int, *arguments: str) -> subprocess.Popen:

@@ -98,7 +98,7 @@ class FakeReaderLink:
             self._plane.sender.handle_unblocked(self._reader)
 
         self._queued_size = size
-        self._connection.process.call_later(size / LINK_RATE, finish_frame)
+        self._connection.process.call_later(size / self._plane.uplink_rate, finish_frame)
 
 
 class SimulatedDataPlane:
@@ -106,6 +106,7 @@ class SimulatedDataPlane:
 
     def __init__(self, worker, system, memory_limit):
         self.counters, self.disk = DataCounters(), FakeSpillDisk(worker.process)
+        self.uplink_rate = LINK_RATE
         arena = FakeArena(memory_limit)
         self.store = ObjectStore(memory_limit, worker, arena, self.disk, self.counters)
         arguments = self.counters, system.is_zero_copy

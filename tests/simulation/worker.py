@@ -1,5 +1,6 @@
 """The production scheduler and data plane, with a model of the leader link."""
 
+from caravel.protocol.late_fetch_messages import FetchAlternatives
 from caravel.protocol.limits import MIB
 from caravel.protocol.worker_messages import (
     ClaimTasks,
@@ -33,6 +34,7 @@ class Worker:
         self.isolated_claims = {}  # Request ID to run ID and task index.
         self.process = Process(self._clock, self._validate_state)
         self.data_plane = SimulatedDataPlane(self, system, self._memory_limit)
+        self.data_plane.fetcher.late_sources.report_fetch = lambda x: self.send_to_store(0, x)
         self.runner = SimulatedRunner(self, system)
         self.scheduler = Scheduler(
             worker_id, self._slot_count, self._memory_limit, self, self.runner
@@ -77,7 +79,7 @@ class Worker:
             self._connection.close()
 
     def start_drain(self):
-        self.scheduler.start_drain()
+        self.scheduler.start_drain(lambda: self.data_plane.counters.sent_bytes)
         self._exit_when_drained()
 
     def _exit_when_drained(self):
@@ -124,6 +126,8 @@ class Worker:
         if isinstance(message, HandOver):
             self.scheduler.state.track_run(message.run_id)
             self.runner.copy_outputs(message.run_id, message.outputs, adopt_outputs)
+        elif isinstance(message, FetchAlternatives):
+            self.data_plane.fetcher.handle_alternatives(message)
         elif isinstance(message, HoldersSuspected):
             self.data_plane.fetcher.sources.suspect_sources(
                 message.worker_ids, message.are_unreachable

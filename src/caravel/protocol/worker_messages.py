@@ -4,6 +4,7 @@ from caravel.protocol.blob_pins import CheckedPinId
 from caravel.protocol.client_messages import MembershipVersion, Redirect
 from caravel.protocol.content_messages import ContentLocation, ContentRead, LocateContent
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.late_fetch_messages import FetchAlternatives, LateFetch
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
 from caravel.protocol.placement import Backlog, Load, RunSummary, TaskHandle, TaskProfile
@@ -225,6 +226,7 @@ UnloggedMessage = (
     | SpeedReport
     | RequestOffer
     | LateStart
+    | LateFetch
     | RequestResourcePeers
     | CollectInputs
     | HandOver
@@ -409,6 +411,7 @@ StoreToWorker = (
     | ContentLocation
     | PeerLoads
     | PreparedPeers
+    | FetchAlternatives
     | ResourcePeers
     | OutputsMoved
     | OutputsConsumed

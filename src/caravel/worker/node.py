@@ -15,7 +15,8 @@ from caravel.configuration.cluster_file import ClusterConfig
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.content_messages import ContentLocation
 from caravel.protocol.errors import CaravelError
-from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
+from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id, get_shard_index
+from caravel.protocol.late_fetch_messages import FetchAlternatives
 from caravel.protocol.limits import MIB
 from caravel.protocol.shard_map import ShardMap
 from caravel.protocol.speeds import ProbeLink, SpeedVerdict
@@ -84,12 +85,15 @@ class WorkerNode:
         self._speeds = start_speed_reporter(self._scheduler, self._network, self._runner.data_plane)
         self._registration: asyncio.Future[None] = self._loop.create_future()
         self._drain_request = asyncio.Event()
-        self._adoptions: dict[tuple[WorkerId | None, RunId], asyncio.Task[None]] = {}
+        self._adoptions: dict[tuple[WorkerId | None, RunId, int], asyncio.Task[None]] = {}
 
         self._runner.events = self._scheduler.dispatcher
         self._network.on_store_connect = self._handle_store_connect
         self._network.on_store_message = self._handle_store_message
         self._runner.data_plane.relay.send_to_store = self._network.send_if_connected
+        self._runner.data_plane.fetcher.late_sources.report_fetch = lambda report: (
+            self._network.send_if_connected(get_shard_index(report.run_id), report)
+        )
         self._network.on_fatal_error = self._handle_fatal_error
         serve_metrics(listener, self._collect_metrics)
 
@@ -110,7 +114,7 @@ class WorkerNode:
     async def _drain_worker(self) -> None:
         self._on_drain()
         logger.info("draining")
-        self._scheduler.start_drain()
+        self._scheduler.start_drain(lambda: self._runner.data_plane.counters.sent_bytes)
         try:
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
                 while not self._scheduler.is_drained():
@@ -138,6 +142,9 @@ class WorkerNode:
             return
         if type(message) is ContentLocation:
             self._runner.data_plane.relay.handle_location(shard_index, message)
+            return
+        if type(message) is FetchAlternatives:
+            self._runner.data_plane.fetcher.handle_alternatives(message)
             return
         if type(message) is InputCopies:
             run = self._scheduler.state.track_run(message.run_id)
@@ -185,7 +192,10 @@ class WorkerNode:
             self._registration.set_exception(error)
 
     def _handle_hand_over(self, message: HandOver) -> None:
-        if (key := (message.outputs[0].holder, message.run_id)) not in self._adoptions:
+        key = message.outputs[0].holder, message.run_id, message.outputs[0].task_index
+        if self._drain_request.is_set():  # A copy would only take the link from another peer.
+            self._runner.retain_outputs(message.run_id, message.outputs)
+        elif key not in self._adoptions:
             task = self._adoptions[key] = self._loop.create_task(self._adopt_outputs(message))
             task.add_done_callback(lambda _: self._adoptions.pop(key))
 

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from caravel.protocol.content_messages import ContentRead, LocateContent
 from caravel.protocol.errors import GraphTooLargeError
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.late_fetch_messages import LateFetch
 from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import Load, TaskHandle
 from caravel.protocol.plan import Plan
@@ -46,6 +47,7 @@ from caravel.store.leader.heartbeat_replies import build_ownership, list_output_
 from caravel.store.leader.hints.collectors import Outbox
 from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.shard_hints import ShardHints
+from caravel.store.leader.late_fetches import list_fetch_alternatives
 from caravel.store.leader.lineage_copies import LineageCopies
 from caravel.store.leader.log_budgets import LogBudgets
 from caravel.store.leader.need_checks import check_returned_needs
@@ -378,6 +380,9 @@ class WorkerGateway:
                 self._return_tasks(session, message)
             case LateStart():
                 self.hints.send_prepared_peers(session, message)
+            case LateFetch(run_id) if run := self._state.table.runs.get(run_id):
+                replies = list_fetch_alternatives(run, self.registry.sessions, worker_id, message)
+                self.send_messages([(worker_id, reply) for reply in replies])
             case HandOver():
                 self.send_messages([(message.recipient, message)])
             case CollectInputs():

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.late_fetch_messages import FetchAlternatives
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.transfer_limits import MAX_QUEUED_PREFETCH_COUNT
 from caravel.worker.data import wire
@@ -13,6 +14,7 @@ from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.download import Download, DownloadTail
 from caravel.worker.data.inbound_transfers import InboundTransfers
+from caravel.worker.data.late_sources import LateSources
 from caravel.worker.data.object_fetch import FetchCallback, FetchWaiter, ObjectFetch, Transfer
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey
@@ -69,6 +71,7 @@ class Fetcher:
         self.sources = SourceMonitor(clock, self._handle_silence)
         self.transfers = InboundTransfers(clock, self.sources, self._schedule_update, is_zero_copy)
         self.meter, self.direct_meter = self.transfers.meter, self.transfers.direct_meter
+        self.late_sources = LateSources(clock, self.transfers, self._replace_source)
         self.fetch_count = 0
         self._worker_id = worker_id
         self._clock = clock
@@ -175,11 +178,27 @@ class Fetcher:
             self._second_sources.watch_copies(transfer.fetch, message.worker_ids)
             self._schedule_update()
 
+    def handle_alternatives(self, message: FetchAlternatives) -> None:
+        fetch = self.get_fetch((message.run_id, message.task_index, message.digest))
+        if fetch is None or (head := fetch.head) is None or not head.unreceived_size:
+            return
+        # The next report shows whether a copy of a new reader has made this unnecessary.
+        has_new_reader = fetch.may_split and any(
+            x not in fetch.watch_ids and not self.sources.is_suspected(x)
+            for x in message.reader_ids
+        )
+        if has_new_reader:
+            self._second_sources.watch_copies(fetch, message.reader_ids)
+            self._schedule_update()
+        elif head.source == message.abandoned_holder:
+            self._replace_source(head)
+
     def handle_data(self, transfer_id: int, size: int) -> None:
         """The download of the open transfer `transfer_id` has received `size` more bytes."""
         transfer = self.transfers.open_transfers[transfer_id]
         fetch, is_due = transfer.fetch, self._is_selection_due
         self._counters.received_bytes += size
+        self.late_sources.received_sizes[transfer.source] += size
         if transfer.depth == wire.COMPLETE_COPY_DEPTH:
             self._counters.second_source_bytes += size
         is_due |= self.transfers.record_data(transfer, size)
@@ -301,6 +320,8 @@ class Fetcher:
         if self._is_selection_due:
             self._is_selection_due = False
             self.transfers.renew_grants(self._prepare_transfer)
+            if self.transfers.open_transfers:
+                self.late_sources.start_checks()
             outbox, self.transfers.outbox = self.transfers.outbox, {}
             for source, messages in outbox.items():
                 self.network.send_messages(source, messages)

@@ -1,6 +1,6 @@
 """The entry point for all events of a worker's scheduler."""
 
-import math
+from collections.abc import Callable
 
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.recovery_messages import ListOutputs, StoredOutputs, UpdateLineageCopies
@@ -8,7 +8,6 @@ from caravel.protocol.tasks import OutputReference, TaskOutput
 from caravel.protocol.worker_messages import (
     CommandResult,
     FinishSave,
-    HandOver,
     HoldersSuspected,
     JoinInputsCommitted,
     JoinOpened,
@@ -24,6 +23,7 @@ from caravel.protocol.worker_messages import (
 )
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
+from caravel.worker.scheduling.hand_overs import HandOvers
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S, HeartbeatExchange
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.installs import Installer, PackageInstalls
@@ -35,8 +35,6 @@ from caravel.worker.scheduling.resource_moves import ResourceMover
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
 
-# A repeated hand-over goes to the peer that is already copying, for this long.
-HAND_OVER_TIMEOUT_S = 5.0
 # While tasks wait for memory, the worker asks for their runs' needs and for peers, with backoff.
 MIN_POLL_DELAY_S = 0.1
 MIN_IDLE_POLL_DELAY_S = 0.01
@@ -68,7 +66,6 @@ class Scheduler:
             state, host, runner, commands, self.placer, self._loads
         )
         self.dispatcher.check_ownership = self._heartbeats.check_ownership
-        self._hand_overs: dict[RunId, tuple[WorkerId, float]] = {}  # The peer, and the expiry time.
         self._has_poll_timer = False
 
     def set_installer(self, installer: Installer) -> None:
@@ -110,7 +107,9 @@ class Scheduler:
         elif type(message) is Ownership:
             self._heartbeats.handle_ownership(shard_index, message)
             if self.state.is_draining:
-                self._hand_over_outputs(shard_index, message)
+                now = self._host.get_time()
+                for hand_over in self._hand_overs.assign_outputs(shard_index, message, now):
+                    self._host.send_to_store(shard_index, hand_over)
             self._mover.move_deferred_tasks(message.loads)
         elif type(message) is PeerLoads:
             if self._mover.move_waiting_tasks(shard_index, message.loads):
@@ -155,7 +154,9 @@ class Scheduler:
         command = FinishSave(self.state.worker_id, request_id, run_id, task_index, output)
         self._commands.send_command(command)
 
-    def start_drain(self) -> None:
+    def start_drain(self, get_sent_size: Callable[[], int] = lambda: 0) -> None:
+        """`get_sent_size` returns the total bytes that this worker has sent to its peers."""
+        self._hand_overs = HandOvers(get_sent_size, self._host.get_time())
         self.state.is_draining = True
         self.handle_tick()
 
@@ -164,17 +165,6 @@ class Scheduler:
         if self._commands.pending or self.state.task_counts.total():
             return False
         return self._heartbeats.is_drained()
-
-    def _hand_over_outputs(self, shard_index: int, ownership: Ownership) -> None:
-        now = self._host.get_time()
-        for run_id, outputs in ownership.needed_outputs.items() if ownership.loads else ():
-            peer_id, expiry_time = self._hand_overs.get(run_id, ("", -math.inf))
-            if expiry_time < now:
-                load = max(ownership.loads, key=lambda load: load.memory_limit - load.stored_size)
-                load.stored_size += sum([output.size for output in outputs])
-                peer_id = load.worker_id
-                self._hand_overs[run_id] = peer_id, now + HAND_OVER_TIMEOUT_S
-            self._host.send_to_store(shard_index, HandOver(run_id, peer_id, outputs))
 
     def _advance(self) -> None:
         state, dispatcher = self.state, self.dispatcher
