@@ -9,6 +9,7 @@ import sys
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.protocol.client_messages import RunResult
 from caravel.protocol.limits import MIB
+from caravel.protocol.output_parts import has_parts, list_parts
 from caravel.protocol.run_data_limits import MIN_OUTPUT_COPY_SIZE_PER_S
 from caravel.protocol.run_metadata import decode_metadata
 from caravel.protocol.tasks import OutputReference
@@ -56,6 +57,8 @@ async def find_unlisted_paths(router: ShardRouter, result: RunResult) -> list[Gl
 
 
 def _search_value(value: bytes | memoryview) -> list[GlobalPath]:
+    if has_parts(value):
+        return [path for part in list_parts(value)[1] for path in _search_value(part)]
     return _search_pickle(bytes(parts[0])) if (parts := split_value(value)) else []
 
 

@@ -14,13 +14,14 @@ from caravel.graph.run_outputs import get_output
 from caravel.graph.sequential import run_sequential
 from caravel.protocol.errors import GraphError, PermissionDeniedError, RunStateError
 from caravel.protocol.identifiers import is_content_blob
+from caravel.protocol.item_selections import read_selections
 from caravel.protocol.literal_lists import decode_literal_list
-from caravel.protocol.output_forms import CommittedForm
 from caravel.protocol.run_data_messages import TaskDefinition
 from caravel.protocol.tasks import OutputReference
 from caravel.serialization.arguments.decoder import load_arguments
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
 from caravel.serialization.outputs import SerializedOutput, reproduce_output, serialize_output
+from caravel.serialization.parts.loading import ItemLoader
 from caravel.serialization.randomness.random_seeds import task_seeder
 from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_state.live_state import isolate_state
@@ -146,7 +147,7 @@ class TaskReplay:
             function.import_modules()
             call = function.prepare_call()
             with ClassScope():
-                inputs = [deserialize_value(self._outputs[index]) for index in task.input_indices]
+                inputs = _load_inputs(task, [self._outputs[index] for index in task.input_indices])
             literals = [memoryview(blobs[blob_id]) for blob_id in task.literal_blob_ids]
             positional, keywords = load_arguments(task.arguments, inputs, literals)
             with isolate_shared_state(), task_seeder.seed_temporarily(task.random_seed):
@@ -159,6 +160,15 @@ class TaskReplay:
         function = PrivateFunction(blobs[template.function_blob_id])
         function.set_literals([blobs[blob_id] for blob_id in function.literal_blob_ids])
         return function, spec
+
+
+def _load_inputs(task: TaskDefinition, sources: list[bytes]) -> list[Any]:
+    if (selections := read_selections(task.arguments, len(sources))) is None:
+        return list(map(deserialize_value, sources))
+    values = {x: deserialize_value(sources[x]) for x in selections.list_whole_positions()}
+    loader = ItemLoader(task.arguments, selections, task.random_seed)
+    with isolate_shared_state(), task_seeder.seed_temporarily(task.random_seed):
+        return loader.load_selections(values, {}, lambda x: memoryview(sources[x]), lambda _: False)
 
 
 def _detach_value(value: object) -> Callable[[], Any] | None:
@@ -185,6 +195,5 @@ def _detach_value(value: object) -> Callable[[], Any] | None:
 
 def _reproduce_value(value: object, reference: OutputReference) -> tuple[SerializedOutput, bool]:
     """The second item is whether `value` is the committed one."""
-    form = CommittedForm(reference.format_version, reference.value_digest)
-    output = reproduce_output(value, reference.digest, form)
+    output = reproduce_output(value, reference.digest, reference.build_form())
     return output or serialize_output(value), output is not None

@@ -25,10 +25,12 @@ from caravel.executor.open_writers import flush_writers
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure, build_exposure_error
+from caravel.executor.selected_inputs import build_item_failure, load_selected_inputs
 from caravel.executor.task_requests import TaskRequests
 from caravel.protocol.errors import GraphError
 from caravel.protocol.executor_messages import (
     AllocateOutput,
+    DataSource,
     ExecuteBatch,
     ExecuteTask,
     ExecutorChanged,
@@ -42,6 +44,7 @@ from caravel.protocol.executor_messages import (
     TaskSucceeded,
 )
 from caravel.protocol.identifiers import compute_digest
+from caravel.protocol.item_selections import read_selections
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.output_forms import CommittedForm
 from caravel.serialization.arguments.decoder import (
@@ -52,6 +55,7 @@ from caravel.serialization.arguments.decoder import (
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.torch_options import block_modes
 from caravel.serialization.outputs import SerializedOutput, reproduce_output, serialize_output
+from caravel.serialization.parts.loading import ItemLoader
 from caravel.serialization.randomness.generators import call_task_function
 from caravel.serialization.randomness.random_seeds import task_seeder
 from caravel.serialization.shared_state import shared_state
@@ -99,6 +103,7 @@ class Executor:
         self._pure_function: Callable[..., Any] | None = None
         self._repeated_proof: PurityProof | None = None  # Set if such a call may end its proof.
         self._leaks = Leaks.NONE
+        self._item_loader: ItemLoader | None = None  # Set if the running task takes items.
         self._needs_leak_check = True  # Even after a pure task.
         block_modes.defer_modes()
 
@@ -199,8 +204,9 @@ class Executor:
         if not is_restored:
             reply.should_retire = True
         if type(reply) is TaskFailed:
-            with contextlib.suppress(OSError):
-                set_arguments_text(reply.failure, self._describe_arguments(task))
+            if not reply.failure.is_of_item:
+                with contextlib.suppress(OSError):
+                    set_arguments_text(reply.failure, self._describe_arguments(task))
             if int in map(type, task.inputs):
                 reply.should_retire = True  # The channel has unread inputs.
         # The reply lets the worker recycle the inputs' memory, so they are released first.
@@ -262,7 +268,7 @@ class Executor:
             if is_graph:
                 error_prefix = "cannot add the returned graph: "
                 output = serialize_output(None)
-                output.segments = [self._serialize_graph(result)]
+                output.segments = [self._serialize_graph(task, result)]
             segments = output.segments
             size = sum(map(len, segments))
             reply = TaskSucceeded(
@@ -281,6 +287,9 @@ class Executor:
                 output.value_digest,
                 output.remainder,
             )
+            reply.parts = output.parts
+            if self._item_loader is not None:
+                reply.drawn_mask |= self._item_loader.drawn_mask
             if size <= MAX_HEAP_OBJECT_SIZE:
                 reply.data = b"".join(segments)
                 reply.digest = compute_digest(reply.data)
@@ -302,10 +311,13 @@ class Executor:
             context = self.functions.context if isinstance(error, OSError) else None
             if context and (problem := context.working_directory.describe_problem()):
                 error.add_note(problem)
+            if self._item_loader is not None and self._item_loader.failed_keys:
+                return TaskFailed(build_item_failure(error, *self._item_loader.failed_keys))
             kind = select_failure_kind(error, error_prefix)
             return TaskFailed(build_failure(kind, error, error_prefix))
         finally:
             running_task.inputs, running_task.input_positions = (), None
+            self._item_loader = None
             shared_state.generators.clear()
             shared_state.guarded_views.clear()
             release_defined_classes()
@@ -337,35 +349,48 @@ class Executor:
         for literal in task.literals:
             if type(literal) is FileRange:
                 payload_size += literal.size
+        for bundle, _ in task.part_bundles:
+            if type(bundle) is FileRange:
+                payload_size += bundle.size
         if payload_size:
             self.heap.prepare_heap(payload_size)
         self._arguments.start_task()
         with ClassScope():
-            values = self._load_inputs(task)
+            inputs, values = self._load_inputs(task)
             if not task.literals:
-                return values, *load_arguments(task.arguments, values, ())
+                return inputs, *load_arguments(task.arguments, values, ())
             literals = LiteralViews(self._reader, task.literals)
             loader = CachingLoader(self._arguments, task, values, literals)
-            return values, *load_arguments(task.arguments, values, literals, loader)
+            return inputs, *load_arguments(task.arguments, values, literals, loader)
 
-    def _load_inputs(self, task: ExecuteTask) -> list[object]:
+    def _load_inputs(self, task: ExecuteTask) -> tuple[list[object], list[object]]:
+        """Return the inputs, and the values to which the arguments refer."""
+        read_bytes = self._channel.read_bytes
+        if selections := read_selections(task.arguments, len(task.inputs)):
+            task.inputs = [bytes(read_bytes(x)) if isinstance(x, int) else x for x in task.inputs]
+            loader = self._item_loader = ItemLoader(task.arguments, selections, task.random_seed)
+            load_input = functools.partial(self._load_input, task)
+            return load_selected_inputs(task, selections, loader, self._reader, load_input)
         values: list[object] = []
         for position, item in enumerate(task.inputs):
-            is_shared = position in task.shared_input_positions
-            source = self._channel.read_bytes(item) if isinstance(item, int) else item
-            if is_shared and task.input_digests[position]:
-                value = self._arguments.load_value(
-                    (task.run_id, task.function_key, task.input_digests[position]),
-                    functools.partial(self._reader.load_private_value, source),
-                    functools.partial(self._reader.load_value, source, is_shared),
-                    source.size if isinstance(source, FileRange) else len(source),
-                )
-            else:
-                value = self._reader.load_value(source, is_shared)
+            source = read_bytes(item) if isinstance(item, int) else item
+            values.append(self._load_input(task, position, source))
             # Each source is freed at once, so that a wide join needs memory for one copy only.
             task.inputs[position] = b""
-            values.append(value)
-        return values
+        return values, values
+
+    def _load_input(
+        self, task: ExecuteTask, position: int, source: DataSource | memoryview
+    ) -> object:
+        is_shared = position in task.shared_input_positions
+        if not (is_shared and task.input_digests[position]):
+            return self._reader.load_value(source, is_shared)
+        return self._arguments.load_value(
+            (task.run_id, task.function_key, task.input_digests[position]),
+            functools.partial(self._reader.load_private_value, source),
+            functools.partial(self._reader.load_value, source, is_shared),
+            source.size if isinstance(source, FileRange) else len(source),
+        )
 
     def _serialize_output(self, task: ExecuteTask, result: object) -> SerializedOutput:
         if task.expected_digest is not None:
@@ -374,13 +399,15 @@ class Executor:
             base = task.remainder_base
             if output := reproduce_output(result, task.expected_digest, form, base, is_earlier_run):
                 return output
-        return serialize_output(result, task.max_remainder_size, task.remainder_base)
+        return serialize_output(
+            result, task.max_remainder_size, task.remainder_base, task.item_readers
+        )
 
-    def _serialize_graph(self, result: object) -> bytes:
+    def _serialize_graph(self, task: ExecuteTask, result: object) -> bytes:
         # Most executors never need the compiler, whose import takes milliseconds.
         from caravel.graph.returned_graphs import serialize_returned_graph
 
-        return serialize_returned_graph(result, self.functions.environment_spec)
+        return serialize_returned_graph(result, self.functions.environment_spec, task.item_readers)
 
     def _allocate_output(self, size: int) -> FileRange:
         self._channel.send_reply(AllocateOutput(size))

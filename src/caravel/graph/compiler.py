@@ -29,8 +29,10 @@ from caravel.graph.traversal import (
     serialize_to_bytes,
 )
 from caravel.protocol import limits
+from caravel.protocol.edge_sets import share_rows
 from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId, compute_digest
+from caravel.protocol.output_forms import ItemReaders
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.protocol.run_metadata import RunMetadata, encode_metadata
@@ -219,6 +221,7 @@ def build_plan(
     _add_function_literals(graph, functions, literal_blob_ids, blobs, list_ids)
     successor_indices = _list_successors(graph.input_indices)
     task_template_indices = list(map(template_indices.__getitem__, functions.bindings))
+    _add_item_readers(graph, templates, task_template_indices)
     literal_sizes = [len(blobs.stored_blobs.get(item, b"")) for item in literal_blob_ids]
     relaying_indices = select_relaying_tasks(literal_sizes, graph.literal_indices)
     for index in set(map(task_template_indices.__getitem__, relaying_indices)):
@@ -226,14 +229,16 @@ def build_plan(
     group_indices = partition_by_need(
         graph.input_indices, successor_indices, templates, task_template_indices
     )
+    input_rows, input_owner_indices = share_rows(graph.input_indices)
+    successor_rows, successor_owner_indices = share_rows(successor_indices)
     plan = Plan(
         task_count=len(graph.nodes),
         templates=templates,
         template_indices=pack_indices(task_template_indices),
-        input_offsets=_pack_offsets(graph.input_indices),
-        input_indices=_pack_rows(graph.input_indices),
-        successor_offsets=_pack_offsets(successor_indices),
-        successor_indices=_pack_rows(successor_indices),
+        input_offsets=_pack_offsets(input_rows),
+        input_indices=_pack_rows(input_rows),
+        successor_offsets=_pack_offsets(successor_rows),
+        successor_indices=_pack_rows(successor_rows),
         argument_offsets=_pack_offsets(graph.arguments),
         arguments=b"".join(graph.arguments),
         literal_offsets=_pack_offsets(graph.literal_indices),
@@ -244,6 +249,9 @@ def build_plan(
         stored_blob_ids=list(blobs.stored_blobs),
         metadata=metadata,
         group_indices=pack_indices(group_indices),
+        seed_positions=pack_indices(graph.seed_positions),
+        input_owner_indices=pack_indices(input_owner_indices),
+        successor_owner_indices=pack_indices(successor_owner_indices),
     )
     check_limit("plan_size", len(msgspec.msgpack.encode(plan)), limits.MAX_PLAN_SIZE)
     return plan
@@ -258,6 +266,19 @@ def _add_literal_lists(functions: FunctionTable, blobs: BlobTable) -> dict[Funct
         list_id = list_ids[capture] = compute_literal_id(data)
         blobs.inline_blobs[list_id] = data
     return list_ids
+
+
+def _add_item_readers(
+    graph: OrderedGraph, templates: list[TaskTemplate], template_indices: list[int]
+) -> None:
+    """Give each task of which items are taken a template that splits its output."""
+    new_indices: dict[tuple[int, ItemReaders], int] = {}
+    for node, readers in graph.item_readers.items():
+        task_index = graph.task_indices[node]
+        key = template_indices[task_index], readers
+        template_indices[task_index] = new_indices.setdefault(key, len(templates))
+        if template_indices[task_index] == len(templates):
+            templates.append(msgspec.structs.replace(templates[key[0]], item_readers=readers))
 
 
 def _add_function_literals(

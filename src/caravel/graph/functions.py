@@ -11,6 +11,7 @@ from caravel.serialization.modules.code_paths import GlobalPath
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 from caravel.serialization.randomness.item_generators import (
     ItemKey,
+    encode_item_key,
     get_slice_bounds,
     is_storable_key,
 )
@@ -110,12 +111,17 @@ class FunctionTable:
 
     def _add_item_keys(self) -> None:
         """A generator is shared if it is in several of the items that tasks take."""
-        keys_by_input = collections.defaultdict[int, list[Any]](list)
-        captures = set()
-        for node, binding in zip(self._graph.nodes, self.bindings, strict=True):
+        graph, keys_by_input = self._graph, collections.defaultdict[int, list[Any]](list)
+        captures = {self.bindings[graph.task_indices[x]].capture for x in graph.selecting_nodes}
+        item_nodes = graph.item_nodes.copy()
+        for node, binding in zip(graph.nodes, self.bindings, strict=True):
             if node.task.function is operator.getitem and len(node.arguments) == 2:
-                keys_by_input[id(node.arguments[0])].append(_get_item_key(node))
                 captures.add(binding.capture)
+                item_nodes += [node] if node.key_id is None or not graph.item_nodes else []
+        for node in item_nodes:
+            container, key = node.arguments
+            is_index = type(key) is int and node.key_id is not None
+            keys_by_input[id(container)].append(key if is_index else _get_item_key(node))
         rows = dict.fromkeys(tuple(row) for row in keys_by_input.values() if len(row) > 1)
         for capture in captures if rows else ():
             if stored := decode_function(self.data[capture]):
@@ -126,4 +132,6 @@ class FunctionTable:
 def _get_item_key(node: Node[Any]) -> ItemKey:
     if is_storable_key(key := node.arguments[1]):
         return key  # type: ignore[no-any-return]
+    if node.container is not None:
+        return encode_item_key(key)
     return copied_keys.get(node, get_slice_bounds(key) if type(key) is slice else None)

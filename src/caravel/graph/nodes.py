@@ -18,8 +18,10 @@ from caravel.graph.node_text import NODE_TEXT_SUFFIX as NODE_TEXT_SUFFIX
 from caravel.graph.node_text import NodeText
 from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOptions
 from caravel.graph.signatures import check_signature
+from caravel.graph.user_indexing import has_user_indexing
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
+from caravel.protocol.output_parts import MIN_HASHED_KEY_ID
 from caravel.protocol.plan import ConcurrencyLimit
 from caravel.protocol.structs import convert_to_exact_str
 from caravel.serialization.arguments.decoder import select_shared_item
@@ -34,6 +36,7 @@ from caravel.serialization.context.capture import capture_context, get_extended_
 from caravel.serialization.context.library_options import local_callbacks
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.modules.locations import SCRIPT_NAMES
+from caravel.serialization.parts.keys import compute_key_id
 from caravel.serialization.pickling.pickler import Dependency
 from caravel.serialization.pickling.reducers import get_global_name, is_installed
 from caravel.serialization.randomness.item_generators import (
@@ -71,7 +74,11 @@ class Binding:
 class Node(Dependency, Generic[R_co]):
     """One call of a task. As an argument of another call, it stands for this call's output."""
 
-    __slots__ = ("__weakref__", "arguments", "binding", "key", "keyword_names", "source", "task")
+    __slots__ = (
+        *("__weakref__", "arguments", "binding", "container", "items"),
+        *("key", "key_id", "keyword_names", "source", "task"),
+    )
+    was_indexed = False  # Whether any node was, in this process.
     was_converted_to_str = False  # Whether any node was, in this process.
     source: Any  # The `OutputSource` of a node from `Run.get_output`. Unset in others.
 
@@ -89,6 +96,11 @@ class Node(Dependency, Generic[R_co]):
         self.key = key
         self.binding = binding  # If None, the state and context are those at submission.
         self.output_roots = None if binding is None else binding.capture.output_roots
+        self.key_id: int | None = None  # Set for `node[key]` with a literal key.
+        self.container: Node[Any] | None = (
+            None  # That `node`, if a reader can take the item itself.
+        )
+        self.items: _ItemTable | None = None
 
     def __repr__(self) -> str:
         key_text = "" if self.key is None else f" key={self.key!r:.{MAX_NAME_LENGTH}}"
@@ -101,6 +113,27 @@ class Node(Dependency, Generic[R_co]):
 
     def __getitem__(self, key: Any) -> "Node[Any]":
         """Return a node for that item of this call's output. `key` may be a node."""
+        is_index = type(key) is int and 0 <= key < MIN_HASHED_KEY_ID
+        if (key_id := key if is_index else compute_key_id(key)) is None:
+            return self._bind_item(key)
+        if (items := self.items) is None:
+            items = self.items = _ItemTable(self)
+        if (binding := items.binding) is None:
+            node = self._bind_item(key)
+            node.key_id = key_id
+            return node
+        identity = key if is_index else (type(key), key_id)
+        if identity in items.nodes and (earlier_node := items.nodes[identity]()) is not None:
+            item_repeat_counts[earlier_node] = item_repeat_counts.get(earlier_node, 0) + 1
+            return earlier_node
+        node = Node(_get_item, (self, key), (), None, binding)
+        node.container, node.key_id = self, key_id
+        items.nodes[identity] = weakref.ref(node)
+        return node
+
+    def _bind_item(self, key: Any) -> "Node[Any]":
+        """Return a task with the present globals and context."""
+        Node.was_indexed = True
         node = _get_item.bind(self, key)
         if not is_storable_key(key) and type(key) is not Node:
             copied_keys[node] = encode_item_key(key)
@@ -142,6 +175,19 @@ class Node(Dependency, Generic[R_co]):
     def __reduce__(self) -> NoReturn:
         # Separately pickled nodes would each run their own copy of a shared ancestor.
         raise GraphError(f"{self!r} cannot be pickled; build the graph where it is submitted")
+
+
+class _ItemTable:
+    """The nodes for the literal keys of one node. They share the binding of the first."""
+
+    __slots__ = ("binding", "nodes")
+
+    def __init__(self, container: Node[Any]) -> None:
+        Node.was_indexed = True
+        binding = _get_item.create_binding(tuple(filter(None, [container.output_roots])))
+        # The user's own `__getitem__` may read globals, which each `node[key]` copies anew.
+        self.binding = None if has_user_indexing(binding.capture) else binding
+        self.nodes: dict[object, weakref.ref[Node[Any]]] = {}
 
 
 _IMMUTABLE_TYPES = DEFERRED_TYPES | {pathlib.PosixPath, datetime.date}
@@ -201,7 +247,7 @@ class Task(Generic[P, R_co]):
             self._check_call(len(args), keyword_names)
         if _IMMUTABLE_TYPES.issuperset(map(type, args)):
             return Node(self, args, keyword_names, None, self.create_binding(()))
-        if len(args) > 1 and _item_nodes:
+        if len(args) > 1 and Node.was_indexed:
             args = _select_items(args)
         arguments, root_sets = _capture_arguments(args, {})
         args, binding = _link_copies(args, arguments, self.create_binding(root_sets))

@@ -12,6 +12,7 @@ from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, task
 from caravel.graph.traversal import OrderedGraph
 from caravel.protocol.identifiers import BlobId
+from caravel.protocol.output_forms import ItemReaders
 from caravel.protocol.plan import ReturnedGraph
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.identity.calls import CallHasher
@@ -30,8 +31,10 @@ def bind_result(value: object) -> Node[Any]:
 
 
 @pause_garbage_collection()
-def serialize_returned_graph(value: object, environment: EnvironmentSpec) -> bytes:
-    """Return what `worker.execution.returned_graphs` reads. `environment` is the task's own."""
+def serialize_returned_graph(
+    value: object, environment: EnvironmentSpec, item_readers: ItemReaders | None = None
+) -> bytes:
+    """Return what `worker.execution.returned_graphs` reads. The others are the task's own."""
     result_node, blobs, references = bind_result(value), BlobTable(), ReferenceCollector()
     input_nodes: dict[int, Node[Any]] = {}  # By position. The store replaces them with edges.
 
@@ -47,6 +50,8 @@ def serialize_returned_graph(value: object, environment: EnvironmentSpec) -> byt
         return blobs.add_blob(serialize_environment(spec))
 
     graph = OrderedGraph([result_node], references, bind_input)
+    if item_readers is not None:
+        graph.item_readers[result_node] = item_readers
     plan = build_plan(
         graph, FunctionTable(graph, references), [result_node], blobs, add_environment
     )

@@ -80,7 +80,7 @@ def run_sequential(outputs: Any) -> Any:
 
 class _SequentialGraph(OrderedGraph):
     def __init__(self, output_nodes: list[Node[Any]]) -> None:
-        super().__init__(output_nodes, ReferenceCollector())
+        super().__init__(output_nodes, ReferenceCollector(), has_item_edges=False)
         self.next_index = 0
         self.outputs: dict[int, bytes] = {}
         self._functions = FunctionTable(self, self._references)

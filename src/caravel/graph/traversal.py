@@ -3,11 +3,12 @@
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any
 
+from caravel.graph.item_edges import ItemEdges
 from caravel.graph.nodes import Node
 from caravel.graph.task_order import MIN_DEPTH_DIFFERENCE, sort_deepest_first
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_TASK_COUNT
-from caravel.protocol.output_forms import OUTPUT_FORMAT_VERSION
+from caravel.protocol.output_forms import OUTPUT_FORMAT_VERSION, ItemReaders
 from caravel.serialization.arguments.encoder import ArgumentEncoder, InputBinder
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value
@@ -26,7 +27,9 @@ class OrderedGraph:
         output_nodes: Collection[Node[Any]],
         references: ReferenceCollector,
         bind_input: InputBinder | None = None,
+        has_item_edges: bool = True,
     ) -> None:
+        """Without `has_item_edges`, each `node[key]` is a task."""
         # `run_sequential` passes values instead. A task's position selects its seed, so these
         # placeholders must not change the order of the others.
         self._placeholders: set[Node[Any]] = set()
@@ -47,15 +50,57 @@ class OrderedGraph:
         self.literal_indices: list[tuple[int, ...]] = []
         self.literal_blobs = self._encoder.literal_table.blobs
         self._is_deep = False  # Shallow graphs skip the cost of computing depths.
+        self.seed_positions: list[int] = []  # See `Plan`.
+        self.item_readers: dict[Node[Any], ItemReaders] = {}
+        self.item_nodes: list[Node[Any]] = []  # Those with literal keys, also if they are no tasks.
+        self.selecting_nodes: list[Node[Any]] = []  # They take items for which no task exists.
+        self._defers_items = has_item_edges  # Most items need no arguments of their own.
         self.add_ancestors(output_nodes)
-        check_task_count(len(self.nodes))
-        check_limit("edge_count", sum(map(len, self.input_indices)), MAX_EDGE_COUNT)
+        self._defers_items = False
+        has_items = Node.was_indexed and any(node.key_id is not None for node in self.nodes)
+        if not has_items:
+            self._check_size()
         if self._is_deep:
             output_indices = [self.task_indices[node] for node in output_nodes]
             skipped = {self.task_indices[node] for node in self._placeholders}
             rows = [[item for item in row if item not in skipped] for row in self.input_indices]
             if old_indices := sort_deepest_first(rows, output_indices):
                 self._reorder_tasks([*sorted(skipped), *old_indices])
+        if has_items and has_item_edges:
+            self._replace_item_tasks(output_nodes)
+            self._check_size()
+
+    def _check_size(self) -> None:
+        check_task_count(len(self.nodes))
+        check_limit("edge_count", sum(map(len, self.input_indices)), MAX_EDGE_COUNT)
+
+    def _replace_item_tasks(self, output_nodes: Collection[Node[Any]]) -> None:
+        output_indices = {self.task_indices[node] for node in output_nodes}
+        edges = ItemEdges(self.nodes, self.input_indices, output_indices)
+        input_indices, arguments, literal_indices = [], [], []
+        for index in edges.kept_indices:
+            data, literals = self.arguments[index], self.literal_indices[index]
+            if not data:
+                data, _, blob_indices = self._encode_call(self.nodes[index])
+                literals = tuple(blob_indices)
+            row, data = edges.rewrite_task(index, data)
+            input_indices.append(row)
+            arguments.append(data)
+            literal_indices.append(literals)
+        self.item_readers, self.item_nodes = edges.describe_readers(), edges.list_item_nodes()
+        self.selecting_nodes = edges.list_selecting_nodes()
+        if len(edges.kept_indices) < len(self.nodes):
+            self.seed_positions = edges.kept_indices
+        self.nodes = list(map(self.nodes.__getitem__, edges.kept_indices))
+        self.task_indices = {node: index for index, node in enumerate(self.nodes)}
+        self.input_indices, self.arguments = input_indices, arguments
+        self.literal_indices = literal_indices
+
+    def _encode_call(self, node: Node[Any]) -> _EncodedCall:
+        try:
+            return self._encoder.encode_arguments(node.arguments, node.keyword_names)
+        except Exception as error:
+            raise build_serialization_error(f"an argument of {node!r}", error) from error
 
     def _reorder_tasks(self, old_indices: list[int]) -> None:
         new_indices = {old_index: index for index, old_index in enumerate(old_indices)}
@@ -79,11 +124,23 @@ class OrderedGraph:
                 if task_indices[node] == _IN_PROGRESS:
                     raise _build_cycle_error([frame[0] for frame in stack], node)
                 continue
+            elif (
+                (container := node.container) is not None
+                and (container_index := task_indices.get(container, _IN_PROGRESS)) != _IN_PROGRESS
+                and self._defers_items
+                and len(stack) != MIN_DEPTH_DIFFERENCE - 1
+            ):  # The common step of an exchange.
+                task_indices[node] = len(nodes)
+                nodes.append(node)
+                self.arguments.append(b"")
+                self.input_indices.append([container_index])
+                self.literal_indices.append(())
+                continue
             else:
-                try:
-                    call = self._encoder.encode_arguments(node.arguments, node.keyword_names)
-                except Exception as error:
-                    raise build_serialization_error(f"an argument of {node!r}", error) from error
+                if container is not None and self._defers_items:
+                    call = b"", (container,), ()
+                else:
+                    call = self._encode_call(node)
                 if references.generators:
                     self.generators[node] = references.take_generators()
                 if call[1]:
@@ -96,6 +153,8 @@ class OrderedGraph:
             arguments, input_nodes, literal_indices = call
             task_indices[node] = len(nodes)
             nodes.append(node)
+            if self.seed_positions:
+                self.seed_positions.append(self.seed_positions[-1] + 1)
             self.arguments.append(arguments)
             self.input_indices.append(
                 [task_indices[item] for item in input_nodes] if input_nodes else []

@@ -5,7 +5,8 @@ import enum
 import msgspec
 
 from caravel.protocol.identifiers import BlobId, RunId
-from caravel.protocol.output_forms import CommittedForm, Remainder
+from caravel.protocol.output_forms import CommittedForm, ItemReaders, Remainder
+from caravel.protocol.output_parts import PartSummary
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import TaskFailure
 
@@ -80,6 +81,9 @@ class ExecuteTask(Message):
     max_remainder_size: int = 0  # These three are those of `TaskSpec`.
     remainder_base: bytes = b""
     committed_form: CommittedForm | None = None
+    item_readers: ItemReaders | None = None  # That of its template.
+    # Each bundle, with the selection of each of its parts. The inputs that these replace are empty.
+    part_bundles: list[tuple[DataSource, list[int]]] = []
 
 
 class ExecuteBatch(Message):
@@ -111,6 +115,7 @@ class TaskSucceeded(Message):
     format_version: int = 0  # These three are those of `TaskOutput`.
     value_digest: bytes = b""
     remainder: Remainder | None = None
+    parts: PartSummary | None = None
 
 
 class ExecutorChanged(Message):

@@ -4,7 +4,7 @@ The remainder of an output with an unverified type is all of it but the buffers 
 """
 
 from caravel.protocol.limits import KIB, MAX_INLINE_OUTPUT_SIZE, MIB
-from caravel.protocol.structs import Record
+from caravel.protocol.structs import FrozenRecord, Record
 
 # 0 is the format of 0.5.0 and earlier. 1 keeps overlapping views, and omits two caches of pandas.
 OUTPUT_FORMAT_VERSION = 1
@@ -22,7 +22,15 @@ class Remainder(Record):
     base_digest: bytes = b""  # Of the remainder whose content is the compression dictionary.
 
 
+class ItemReaders(FrozenRecord, frozen=True):
+    """Tasks take items of an output, so a list, a tuple or a dict is serialized in parts."""
+
+    max_item_count: int  # A longer one stays whole.
+    are_all_readers: bool  # Otherwise one whose items share an object stays whole.
+
+
 class CommittedForm(Record):
     format_version: int
     value_digest: bytes = b""  # See `TaskOutput`.
     remainder: Remainder | None = None
+    item_readers: ItemReaders | None = None  # Set if the output is in parts.

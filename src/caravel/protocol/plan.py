@@ -4,6 +4,7 @@ from array import array
 from collections.abc import Iterable, Sequence
 
 from caravel.protocol.identifiers import BlobId
+from caravel.protocol.output_forms import ItemReaders
 from caravel.protocol.resources import Need, Resources
 from caravel.protocol.structs import FrozenRecord, Record
 
@@ -42,6 +43,7 @@ class TaskTemplate(FrozenRecord, frozen=True):
     package_requirements: tuple[str, ...] = ()  # Set by the leader. It needs an environment.
     package_lock: str = ""  # Set by `LockPackages`. See `package_locks`.
     allows_failure: bool = False  # After its last attempt, its output is a `caravel.TaskFailure`.
+    item_readers: ItemReaders | None = None
 
     def build_need(self, run_pool: str) -> Need:
         return Need(self.pool or run_pool, self.resources, self.cpu_count, self.memory_size)
@@ -78,6 +80,12 @@ class Plan(Record):
     group_indices: bytes = b""
     # The block of positions from which the tasks of returned graphs take their seeds.
     seed_block_index: int = 0
+    # Each task's position in the order that also has a task for each `node[key]`. It selects the
+    # task's seed. Empty if it is the task's index.
+    seed_positions: bytes = b""
+    # For each task, the task whose row of inputs it has. Empty without `edge_sets`.
+    input_owner_indices: bytes = b""
+    successor_owner_indices: bytes = b""  # Likewise.
 
 
 class ReturnedGraph(Record):

@@ -5,7 +5,7 @@ import math
 import operator
 from array import array
 
-from caravel.protocol import limits
+from caravel.protocol import edge_sets, limits
 from caravel.protocol.errors import GraphError, GraphTooLargeError, InvalidArgumentError
 from caravel.protocol.identifiers import compute_content_blob_id, is_content_blob
 from caravel.protocol.literal_lists import MAX_LISTED_LITERAL_COUNT, decode_literal_list
@@ -14,13 +14,9 @@ from caravel.protocol.resources import parse_pool_name, parse_resources
 
 
 def validate_plan(plan: Plan) -> None:
-    edge_count = len(plan.input_indices) // 4
-    for name, value, limit in (
-        ("task_count", plan.task_count, limits.MAX_TASK_COUNT),
-        ("edge_count", edge_count, limits.MAX_EDGE_COUNT),
-    ):
-        if value > limit:
-            raise GraphTooLargeError(f"{name}={value} exceeds max_{name}={limit}")
+    _check_limit("task_count", plan.task_count, limits.MAX_TASK_COUNT)
+    _check_limit("edge_count", len(plan.input_indices) // 4, limits.MAX_EDGE_COUNT)
+    _require(len(plan.seed_positions) in (0, 4 * plan.task_count), "seed_positions")
     template_indices = _unpack_field(plan, "template_indices", len(plan.templates))
     _require(len(template_indices) == plan.task_count, "template_indices")
     group_indices = _unpack_field(plan, "group_indices", plan.task_count)
@@ -56,19 +52,31 @@ def _has_valid_need(template: TaskTemplate) -> bool:
         return False
 
 
+def _check_limit(name: str, value: int, limit: int) -> None:
+    if value > limit:
+        raise GraphTooLargeError(f"{name}={value} exceeds max_{name}={limit}")
+
+
 def _validate_edges(plan: Plan) -> None:
     inputs = _unpack_field(plan, "input_indices", plan.task_count)
     successors = _unpack_field(plan, "successor_indices", plan.task_count)
     input_offsets = _unpack_offsets(plan, "input_offsets", len(inputs))
-    successor_offsets = _unpack_offsets(plan, "successor_offsets", len(inputs))
-    _require(len(successors) == len(inputs), "successor_indices")
+    successor_offsets = _unpack_offsets(plan, "successor_offsets", len(successors))
+    for name in ("input_owner_indices", "successor_owner_indices"):
+        _require(len(_unpack_field(plan, name, plan.task_count)) in (0, plan.task_count), name)
+    _check_limit("edge_count", edge_count := edge_sets.count_edges(plan), limits.MAX_EDGE_COUNT)
+    successor_counts = edge_sets.list_lengths(edge_sets.get_successor_bounds(plan))
+    _require(sum(successor_counts) == edge_count, "successor_indices")
     outputs = _unpack_field(plan, "output_indices", plan.task_count)
     output_set = set(outputs)
     _require(len(output_set) == len(outputs), "output_indices")
 
-    cursors, stops = successor_offsets[:-1], successor_offsets[1:]
-    sink_indices = itertools.compress(itertools.count(), map(operator.eq, cursors, stops))
+    sink_indices = itertools.compress(itertools.count(), map(operator.not_, successor_counts))
     _require(output_set.issuperset(sink_indices), "output_indices")
+    if plan.input_owner_indices or plan.successor_owner_indices:
+        _require(edge_sets.has_consistent_edges(plan), "successor_indices")
+        return
+    cursors, stops = successor_offsets[:-1], successor_offsets[1:]
     for task_index in range(plan.task_count if inputs else 0):
         for input_index in inputs[input_offsets[task_index] : input_offsets[task_index + 1]]:
             cursor = cursors[input_index]

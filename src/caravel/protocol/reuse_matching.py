@@ -33,9 +33,17 @@ def match_tasks(
         signature = compute_signature(call_key, input_digests)
         if (position := match_counts.get(signature, 0)) < len(outputs := table.get(signature, ())):
             match_counts[signature] = position + 1
+            if _has_lost_sharing(graph, task_index, outputs[position]):
+                continue
             matches[task_index] = outputs[position]
             digests[task_index] = outputs[position].reference.digest
     return matches
+
+
+def _has_lost_sharing(graph: TaskGraph, task_index: int, output: ImportedOutput) -> bool:
+    """A task that reads the whole of a detached output would find copies of shared objects."""
+    parts, readers = output.reference.parts, graph.get_template(task_index).item_readers
+    return parts is not None and parts.is_detached and not (readers and readers.are_all_readers)
 
 
 def select_reused_outputs(

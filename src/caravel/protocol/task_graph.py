@@ -3,6 +3,7 @@
 from array import array
 from collections.abc import Callable, Sequence
 
+from caravel.protocol.edge_sets import get_input_bounds, get_successor_bounds
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.plan import Plan, TaskTemplate, build_task_seed, unpack_indices
 from caravel.protocol.structs import Record
@@ -22,6 +23,7 @@ class Expansion(Record):
     tasks: list[AddedTask]
     random_seeds: bytes = b""  # Those of the returned plan.
     group_indices: list[int] = []  # By item of `tasks`, from the returned plan. See `Plan`.
+    seed_positions: list[int] = []  # Likewise, without the tasks that stand for inputs.
 
 
 class TaskGraph:
@@ -33,9 +35,10 @@ class TaskGraph:
     def __init__(self, plan: Plan, expansions: Sequence[Expansion] = ()) -> None:
         self._plan = plan
         self._template_indices = array("I", plan.template_indices)
-        self._input_offsets = unpack_indices(plan.input_offsets)
+        self._input_starts, self._input_stops = get_input_bounds(plan)
         self._input_indices = unpack_indices(plan.input_indices)
-        self._successor_offsets = unpack_indices(plan.successor_offsets)
+        self._successor_starts, self._successor_stops = get_successor_bounds(plan)
+        self._seed_positions = unpack_indices(plan.seed_positions) or range(plan.task_count)
         self._successor_indices = unpack_indices(plan.successor_indices)
         self._argument_offsets = unpack_indices(plan.argument_offsets)
         self._literal_offsets = unpack_indices(plan.literal_offsets)
@@ -62,25 +65,25 @@ class TaskGraph:
         return self._group_indices[task_index]
 
     def get_inputs(self, task_index: int) -> Sequence[int]:
-        offsets = self._input_offsets
+        starts, stops = self._input_starts, self._input_stops
         if not self._added_tasks:
-            return self._input_indices[offsets[task_index] : offsets[task_index + 1]]
+            return self._input_indices[starts[task_index] : stops[task_index]]
         if task := self._added_tasks.get(task_index):
             indices: Sequence[int] = task.input_indices
         else:
-            indices = self._input_indices[offsets[task_index] : offsets[task_index + 1]]
+            indices = self._input_indices[starts[task_index] : stops[task_index]]
         return list(map(self._result_indices.get, indices, indices))
 
     def count_inputs(self, task_index: int) -> int:
         if task := self._added_tasks.get(task_index):
             return len(task.input_indices)
-        return self._input_offsets[task_index + 1] - self._input_offsets[task_index]
+        return self._input_stops[task_index] - self._input_starts[task_index]
 
     def get_successors(self, task_index: int) -> Sequence[int]:
         if task_index in self._changed_successors:
             return self._changed_successors[task_index]
-        offsets = self._successor_offsets
-        return self._successor_indices[offsets[task_index] : offsets[task_index + 1]]
+        start, stop = self._successor_starts[task_index], self._successor_stops[task_index]
+        return self._successor_indices[start:stop]
 
     def get_arguments(self, task_index: int) -> tuple[bytes, list[BlobId]]:
         """Return the encoded arguments, and the blobs of their literals."""
@@ -98,7 +101,7 @@ class TaskGraph:
             return self._plan.task_seeds[task_index]
         if task_index in self._added_seeds:
             return self._added_seeds[task_index]
-        return build_task_seed(self._plan.random_seeds, task_index)
+        return build_task_seed(self._plan.random_seeds, self._seed_positions[task_index])
 
     def get_parent_index(self, task_index: int) -> int | None:
         """Return the task that returned the graph with `task_index`."""
@@ -119,7 +122,8 @@ class TaskGraph:
             self._group_indices.append(
                 run_groups.setdefault(group_index, start_index + len(run_groups))
             )
-        for position, task in enumerate(expansion.tasks):
+        positions = expansion.seed_positions or range(len(expansion.tasks))
+        for position, task in zip(positions, expansion.tasks, strict=True):
             task_index = len(self._template_indices)
             self._added_seeds[task_index] = build_task_seed(expansion.random_seeds, position)
             self._template_indices.append(task.template_index)

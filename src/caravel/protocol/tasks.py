@@ -10,7 +10,8 @@ from caravel.protocol.blob_pins import ShardIndex, build_pin_id
 from caravel.protocol.blob_stripes import StripeTable, build_striped_id, split_blob_id
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId, build_output_blob_id
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_SUMMARIZED_INPUT_COUNT
-from caravel.protocol.output_forms import CommittedForm, Remainder
+from caravel.protocol.output_forms import CommittedForm, ItemReaders, Remainder
+from caravel.protocol.output_parts import PartSummary
 from caravel.protocol.placement import GroupHint, InputSummary, TaskEstimate
 from caravel.protocol.plan import ReturnedGraph, TaskTemplate
 from caravel.protocol.ranges import (
@@ -50,6 +51,7 @@ class OutputReference(Record):
     format_version: int = 0  # These two are those of `TaskOutput`.
     value_digest: bytes = b""
     stripes: StripeTable = b""  # Set if several pins of `source_run_id` hold it instead.
+    parts: PartSummary | None = None  # Set if a reader can fetch one of its items.
 
     def __post_init__(self) -> None:
         if not 0 <= self.size <= MAX_OUTPUT_SIZE:
@@ -68,6 +70,11 @@ class OutputReference(Record):
         """Return the IDs that a run references to keep the output."""
         blob_id = self.get_blob_id(run_id)
         return split_blob_id(blob_id) if self.stripes else [blob_id]
+
+    def build_form(self, remainder: Remainder | None = None) -> CommittedForm:
+        parts = self.parts
+        readers = None if parts is None else ItemReaders(parts.part_count, parts.is_detached)
+        return CommittedForm(self.format_version, self.value_digest, remainder, readers)
 
     @property
     def size_per_reader(self) -> int:
@@ -146,6 +153,7 @@ class TaskSpec(Record):
     package_directory: str = ""  # Its worker sets it, if it has built an environment for the run.
     # The error type and the message. The worker commits them as the output, and runs no function.
     allowed_failure: tuple[str, str] | None = None
+    read_inputs: list[OutputReference] | None = None  # See `get_read_inputs`.
 
 
 class TaskOutput(Record):
@@ -174,6 +182,7 @@ class TaskOutput(Record):
     load_s: float = 0.0  # From the request to its executor until `started_at`, if that is notable.
     executor_wait_s: float = 0.0  # From taking its slot until that request, likewise.
     stripes: StripeTable = b""  # Their holders have logged a pin for each.
+    parts: PartSummary | None = None
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)
@@ -211,6 +220,7 @@ class TaskFailure(Record):
     pickled_exception: bytes | None = None
     log_text: str = ""
     duration_s: float = 0.0  # For which the attempt held its slots.
+    is_of_item: bool = False  # `node[key]` has failed for an input. That is not retried.
 
     def __post_init__(self) -> None:
         self.duration_s = clamp_time(self.duration_s, MAX_DURATION_S)

@@ -34,3 +34,7 @@ MAX_FLOW_COUNT_PER_WINDOW = 32
 MAX_SELECTED_FLOW_COUNT = 256
 MAX_QUEUED_PREFETCH_COUNT = 8192
 MAX_STORED_OUTPUT_READ_COUNT = 16
+
+# A request for parts fits in one header. It asks for no further part beyond the size.
+MAX_BUNDLE_PART_COUNT = 1024
+MAX_BUNDLE_SIZE = 16 * MIB

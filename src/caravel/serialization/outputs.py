@@ -9,9 +9,11 @@ from typing import TYPE_CHECKING, Any
 
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import KIB, MIB
-from caravel.protocol.output_forms import CommittedForm, Remainder
+from caravel.protocol.output_forms import CommittedForm, ItemReaders, Remainder
+from caravel.protocol.output_parts import PartSummary
 from caravel.serialization import values
 from caravel.serialization.arguments.running_task import running_task
+from caravel.serialization.parts.splitting import SplitValue, split_items
 from caravel.serialization.pickling.columns import MIN_OUT_OF_BAND_SIZE
 from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
 from caravel.serialization.task_outputs.output_pickler import OutputPickler
@@ -37,14 +39,21 @@ class SerializedOutput:
 
     value_digest = b""
     remainder: Remainder | None = None
-    _pickler: OutputPickler | None = None
+    parts: PartSummary | None = None
+    _pickler: OutputPickler | SplitValue | None = None
     _buffers: "OutputBuffers | None" = None
 
-    def __init__(self, value: object, format_version: int) -> None:
+    def __init__(
+        self, value: object, format_version: int, readers: ItemReaders | None = None
+    ) -> None:
         output_stability.unverified_name, output_stability.has_globals = "", False
         if (segments := values.serialize_plain_value(value, None)) is None:
-            self._pickler = pickler = values.pickle_output(value, format_version)
-            segments = build_segments(pickler.chunks, pickler.buffers)
+            split = None if readers is None else split_items(value, format_version, readers)
+            self._pickler = pickler = split or values.pickle_output(value, format_version)
+            if split is None:
+                segments = build_segments(pickler.chunks, pickler.buffers)
+            else:
+                segments, self.parts = split.build_segments()
             has_masked_arrays = bool(pickler.masked_arrays)
             output_stability.check_lazy_attributes(pickler.object_types, has_masked_arrays)
         output_stability.check_segments(segments)
@@ -118,7 +127,11 @@ class SerializedOutput:
             if buffer is None:
                 return False
             buffers.append(buffer)
-        self.segments, self.remainder = build_segments([content.pickle_data], buffers), remainder
+        if isinstance(self._pickler, SplitValue):
+            self.segments, self.parts = self._pickler.join_content(content.pickle_data, buffers)
+        else:
+            self.segments = build_segments([content.pickle_data], buffers)
+        self.remainder = remainder
         return True
 
 
@@ -128,10 +141,13 @@ def _compute_value_digest(content: RemainderContent) -> bytes:
 
 
 def serialize_output(
-    value: object, max_remainder_size: int = 0, remainder_base: bytes = b""
+    value: object,
+    max_remainder_size: int = 0,
+    remainder_base: bytes = b"",
+    readers: ItemReaders | None = None,
 ) -> SerializedOutput:
     """`max_remainder_size` is 0 for an output that will not be recomputed."""
-    output = SerializedOutput(value, running_task.format_version)
+    output = SerializedOutput(value, running_task.format_version, readers)
     output.prepare_recovery(value, max_remainder_size, remainder_base)
     return output
 
@@ -152,7 +168,9 @@ def reproduce_output(
         # Pickling can change an object, such as by creating its `__dict__`, so 0.4.0 comes first.
         with contextlib.suppress(Exception):
             earlier_forms = itertools.chain([next(earlier_forms)], earlier_forms)
-    output = SerializedOutput(value, form.format_version)
+    output = SerializedOutput(value, form.format_version, form.item_readers)
+    if (output.parts is None) != (form.item_readers is None):
+        return None
     output.value_digest = form.value_digest
     if (
         (form.remainder and output.join_remainder(form.remainder, remainder_base))

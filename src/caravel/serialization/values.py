@@ -6,10 +6,13 @@
    buffers, each aligned to `BUFFER_ALIGNMENT`;
 4. the content of a `bytes` object;
 5. padding to `BUFFER_ALIGNMENT`, the content of a large `bytes` object and a NUL, which an executor
-   can use without a copy.
+   can use without a copy;
+6. a list, a tuple or a dict whose items are serialized values (`protocol.output_parts`);
+7. a numeric array that is such an item (`parts.array_parts`).
 """
 
 import functools
+import importlib
 import io
 import pickle
 import re
@@ -21,6 +24,7 @@ import xxhash
 
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import KIB
+from caravel.protocol.output_parts import DICT_KIND, LIST_KIND, PARTS_FORMAT, list_parts
 from caravel.serialization.pickling.canonical import ValuePickler
 from caravel.serialization.pickling.columns import (
     MIN_OUT_OF_BAND_SIZE,
@@ -47,6 +51,7 @@ _PICKLE_FORMAT = b"\x02"
 _BUFFERS_FORMAT = b"\x03"
 BYTES_FORMAT = b"\x04"
 _ALIGNED_BYTES_FORMAT = b"\x05"
+ARRAY_FORMAT = b"\x07"
 _BUFFERS_HEADER = struct.Struct("<cIQ")
 # STACK_GLOBAL and EXT1 to EXT4: how a pickle of protocol 4 or later names a class or a function.
 _GLOBAL_OPCODE = re.compile(rb"[\x93\x82-\x84]")
@@ -116,6 +121,11 @@ def _import_array_pickler() -> Any:
     from caravel.serialization.memory.plain_arrays import pickle_plain_array  # It imports NumPy.
 
     return pickle_plain_array
+
+
+@functools.cache
+def import_array_parts() -> Any:
+    return importlib.import_module("caravel.serialization.parts.array_parts")  # It imports NumPy.
 
 
 def _pickle_object(
@@ -200,12 +210,16 @@ def deserialize_value(data: memoryview | bytes, is_shared: bool = False) -> Any:
     value_format = data[:1]
     if value_format == SCALAR_FORMAT:
         return pickle.loads(data[1:])
+    if value_format == ARRAY_FORMAT:
+        return import_array_parts().load_array(data)
     if value_format == BYTES_FORMAT:
         return bytes(data[1:])
     if value_format == _PICKLE_FORMAT:
         return load_and_release_items(load_pickle, data[1:], [], is_shared)
     if value_format == _ALIGNED_BYTES_FORMAT:
         return bytes(memoryview(data)[BUFFER_ALIGNMENT:-1])
+    if value_format == PARTS_FORMAT:
+        return load_parts(data, functools.partial(deserialize_value, is_shared=is_shared))
     if value_format != _BUFFERS_FORMAT:
         raise IncompatibleVersionError(
             f"value_format={bytes(value_format)!r} is unknown; use the cluster's Caravel version"
@@ -215,8 +229,16 @@ def deserialize_value(data: memoryview | bytes, is_shared: bool = False) -> Any:
     return load_and_release_items(load_pickle, pickle_data, buffers, is_shared)
 
 
+def load_parts(data: memoryview | bytes, load_part: Callable[[memoryview], Any]) -> Any:
+    kind, parts = list_parts(data)
+    items = list(map(load_part, parts))
+    if kind == DICT_KIND:
+        return dict(zip(items.pop(), items, strict=True))
+    return items if kind == LIST_KIND else tuple(items)
+
+
 def split_value(data: memoryview | bytes) -> tuple[memoryview, list[memoryview]] | None:
-    """Return the pickle of a value and its buffers, or None if the value is `bytes`."""
+    """Return the pickle of a value and its buffers, or None if it is not one pickle."""
     view = memoryview(data)
     if view[:1] == _BUFFERS_FORMAT:
         return _split_buffers(view)

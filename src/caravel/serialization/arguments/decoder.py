@@ -12,6 +12,7 @@ A location with references is a pickle. Each persistent ID is an index into them
 Arguments that share an object are the items of one tuple. An argument with a path is that object of
 the function's globals, and its expression is a copy for readers other than the task.
 Arguments that are one object have one expression object, which the pickle's memo preserves.
+If `protocol.item_selections` precede the pickle, an input position is the index of a selection.
 """
 
 import functools
@@ -22,6 +23,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from caravel.protocol.errors import IncompatibleVersionError
+from caravel.protocol.item_selections import has_selections, read_selections, remove_selections
 from caravel.serialization.pickling.container_views import load_and_release_items
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.buffers import is_array
@@ -48,7 +50,7 @@ def load_arguments(
     loader: "ReferenceLoader | None" = None,
 ) -> tuple[Sequence[Any], dict[str, Any]]:
     """Return positional and keyword arguments. They may alias `literals`, which must be private."""
-    argument_format, values, keyword_names = pickle.loads(arguments)
+    argument_format, values, keyword_names = pickle.loads(remove_selections(arguments))
     if argument_format == INDIRECT_FORMAT:
         arguments = bytes(ReferenceLoader(inputs, literals).read_location(values))
         return load_arguments(arguments, inputs, literals, loader)
@@ -82,6 +84,8 @@ def load_arguments(
 
 def has_plain_arguments(arguments: bytes, inputs: Sequence[object]) -> bool:
     """True only if they load without running code, as private, plain values."""
+    if has_selections(arguments):
+        return False
     for source in inputs:
         if type(source) is not bytes or not is_plain_value(source):
             return False
@@ -108,7 +112,8 @@ def describe_arguments(arguments: bytes, input_count: int, literals: Literals) -
     formatter.maxlevel = 3
     formatter.maxdict = 10
     try:
-        inputs = [_InputPlaceholder()] * input_count
+        selections = read_selections(arguments, input_count)
+        inputs = [_InputPlaceholder()] * (len(selections.modes) if selections else input_count)
         positional, keywords = load_arguments(arguments, inputs, literals)
         items = [("", value) for value in positional]
         items += [(f"{name}=", value) for name, value in keywords.items()]

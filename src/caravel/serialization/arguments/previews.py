@@ -11,6 +11,7 @@ import reprlib
 import struct
 from typing import Any
 
+from caravel.protocol.item_selections import remove_selections
 from caravel.serialization.arguments.decoder import DIRECT_FORMAT, Location
 from caravel.serialization.values import split_value
 
@@ -98,7 +99,9 @@ def load_without_code(data: bytes | memoryview, references: list[Any] | None = N
 def preview_arguments(arguments: bytes) -> str:
     """Return bounded text, or "" if every argument is another task's output. Never raises."""
     try:
-        argument_format, expressions, keyword_names = load_without_code(arguments)
+        argument_format, expressions, keyword_names = load_without_code(
+            remove_selections(arguments)
+        )
         values = (
             list(map(_load_expression, expressions)) if argument_format == DIRECT_FORMAT else []
         )

@@ -10,6 +10,12 @@ from typing import Any, NamedTuple
 import msgspec
 
 from caravel.protocol.identifiers import BlobId
+from caravel.protocol.item_selections import (
+    decode_arguments,
+    has_selections,
+    remove_selections,
+    unpack_integers,
+)
 from caravel.protocol.limits import MAX_PACKED_LITERAL_SIZE
 from caravel.serialization.arguments.decoder import INDIRECT_FORMAT, Location
 from caravel.serialization.arguments.previews import load_without_code
@@ -67,12 +73,16 @@ class CallHasher:
         expressions, keyword_names, code_names = self.hash_arguments(arguments, literal_blob_ids)
         code_digest = self.hash_code(function_blob_id, environment_blob_id, code_names)
         content: Any = code_digest, expressions, keyword_names
+        if has_selections(arguments):
+            content += (unpack_integers(decode_arguments(arguments).columns),)
         return hashlib.sha256(marshal.dumps(content, MARSHAL_VERSION)).digest()[:16]
 
     def _compute_argument_digests(
         self, arguments: bytes, literal_blob_ids: tuple[BlobId, ...]
     ) -> HashedArguments:
-        argument_format, expressions, keyword_names = load_without_code(arguments)
+        argument_format, expressions, keyword_names = load_without_code(
+            remove_selections(arguments)
+        )
         if argument_format == INDIRECT_FORMAT:
             data = self._read_location(expressions, literal_blob_ids)
             _, expressions, keyword_names = load_without_code(data)

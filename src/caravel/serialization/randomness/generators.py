@@ -65,11 +65,11 @@ generator_tracker = _GeneratorTracker()
 
 def is_generator(value: object) -> bool:
     value_type: type = type(value)
-    return _is_generator_type(value_type)
+    return is_generator_type(value_type)
 
 
 @functools.lru_cache
-def _is_generator_type(cls: type) -> bool:
+def is_generator_type(cls: type) -> bool:
     return has_base_class(cls, _BASE_CLASSES)
 
 
@@ -93,7 +93,7 @@ def _create_generator(key: int, constructor: Callable[..., Any], arguments: Any)
 
 def mark_shared_generators(objects: Collection[object]) -> None:
     """`objects` are all those of an input that other tasks read too."""
-    if any(map(_is_generator_type, set(map(type, objects)))):
+    if any(map(is_generator_type, set(map(type, objects)))):
         add_shared_generators(filter(is_generator, objects))
 
 

@@ -12,6 +12,7 @@ import pickle
 from collections.abc import Callable
 from typing import Any
 
+from caravel.protocol.output_parts import has_parts
 from caravel.serialization.restricted.allowed_globals import (
     CONSTRUCTOR_NAMES,
     SETTER_NAMES,
@@ -29,7 +30,7 @@ from caravel.serialization.restricted.placeholders import (
     refuse_value,
     require_data,
 )
-from caravel.serialization.values import deserialize_value, split_value
+from caravel.serialization.values import deserialize_value, load_parts, split_value
 
 _PLAIN_OPCODE_NAMES = (
     "BINBYTES BINBYTES8 BINFLOAT BINGET BININT BININT1 BININT2 BINPERSID BINUNICODE BINUNICODE8 "
@@ -187,6 +188,8 @@ def load_restricted_value(
     unpickler_class: type[RestrictedUnpickler] = RestrictedUnpickler,
 ) -> Any:
     """Like `deserialize_value`, but raise `RestrictedValueError` for anything but data."""
+    if has_parts(data):
+        return load_parts(data, lambda x: load_restricted_value(x, extra_globals, unpickler_class))
     if (parts := split_value(data)) is None:
         return deserialize_value(data)
     buffers = [bytearray(view) if view.readonly else view for view in parts[1]]

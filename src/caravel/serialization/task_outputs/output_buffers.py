@@ -19,6 +19,7 @@ from caravel.protocol.limits import KIB, MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.memory.array_memory import Array
 from caravel.serialization.memory.arrays import list_axes_in_memory_order
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
+from caravel.serialization.parts.splitting import SplitValue
 from caravel.serialization.pickling.columns import MIN_OUT_OF_BAND_SIZE
 from caravel.serialization.task_outputs.output_pickler import OutputPickler
 from caravel.serialization.task_outputs.output_stability import (
@@ -40,7 +41,7 @@ _SKIPPED_TYPES = type, types.ModuleType, str, int, float, bytes, types.NoneType
 class OutputBuffers:
     """The bytes below a mask may be uninitialized, so no digest here depends on them."""
 
-    def __init__(self, pickler: OutputPickler) -> None:
+    def __init__(self, pickler: OutputPickler | SplitValue) -> None:
         self._pickler = pickler
         self._masks: dict[int, Array] = {}  # By buffer index, in the order of the buffer's items.
         self._digests: dict[int, bytes] = {}  # By buffer index.

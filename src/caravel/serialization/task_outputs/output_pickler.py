@@ -32,6 +32,10 @@ class OutputPickler(ValuePickler):
         self.tensor_indices: list[int] = []  # Those of the storages of tensors.
         self.masked_arrays: list[tuple[Any, Any]] = []  # The pickled data of each, and its mask.
 
+    def list_container_ids(self) -> set[int]:
+        """Return the `id` of each list and dict, also of those that columns have replaced."""
+        return self._encoder.pickled_ids | self._encoder.flattened_ids
+
     def _reduce_array(self, value: Any) -> Any:
         def wrap_array_buffer(data: memoryview) -> object:
             if type(wrapper := wrap_buffer(data)) is pickle.PickleBuffer:

@@ -76,7 +76,7 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         can_retry = is_new_fault or crash_count <= (max_crash_count - 1) * execution_count
     else:
         faults.failure_count += 1
-        is_retryable = failure.kind in ("exception", "timeout")
+        is_retryable = failure.kind in ("exception", "timeout") and not failure.is_of_item
         can_retry = is_retryable and faults.failure_count <= retries * execution_count
     if not can_retry:
         abandon_task(run, task_index, failure)

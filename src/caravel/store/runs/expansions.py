@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from caravel.protocol.edge_sets import count_edges
 from caravel.protocol.errors import GraphTooLargeError, InvalidArgumentError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate, unpack_indices
@@ -126,7 +127,7 @@ def _measure_plan(plan: Plan, known_blobs: dict[BlobId, bytes]) -> tuple[int, in
     size += sum([len(data) for key, data in plan.inline_blobs.items() if key not in known_blobs])
     if plan.literal_blob_ids:
         size += len(plan.literal_indices) // 4 * len(plan.literal_blob_ids[0])
-    return len(plan.input_indices) // 4, size
+    return count_edges(plan), size
 
 
 def _add_blobs(run: ActiveRun, plan: Plan, new_blob_ids: list[BlobId]) -> None:
@@ -162,7 +163,12 @@ def _convert_graph(
         for index, group_index in enumerate(unpack_indices(graph.plan.group_indices))
         if index not in graph.input_positions
     ]
-    return Expansion(parent_index, tasks, graph.plan.random_seeds, group_indices), run_indices
+    expansion = Expansion(parent_index, tasks, graph.plan.random_seeds, group_indices)
+    for index, position in enumerate(unpack_indices(graph.plan.seed_positions)):
+        if index not in graph.input_positions:
+            input_count = index - len(expansion.seed_positions)
+            expansion.seed_positions.append(max(position - input_count, 0))
+    return expansion, run_indices
 
 
 def _add_template(run: ActiveRun, template: TaskTemplate, parent: TaskTemplate) -> int:

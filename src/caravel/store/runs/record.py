@@ -1,10 +1,9 @@
 """The stored state of one run. Snapshots and the history hold it as it is."""
 
-import operator
-
 import msgspec
 
 from caravel.protocol.client_messages import RerunReason, RunFailure, RunStatus, TaskLog
+from caravel.protocol.edge_sets import get_input_bounds, get_successor_bounds, list_lengths
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.plan import Plan, unpack_indices
 from caravel.protocol.ranges import clamp_execution_times
@@ -176,8 +175,8 @@ def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:
             stored_blob_ids=plan.stored_blob_ids.copy(),
         ),
         submitted_at=now,
-        pending_input_counts=_compute_lengths(plan.input_offsets),
-        pending_reader_counts=_compute_lengths(plan.successor_offsets),
+        pending_input_counts=list_lengths(get_input_bounds(plan)),
+        pending_reader_counts=list_lengths(get_successor_bounds(plan)),
         epochs=[0] * plan.task_count,
         ready_indices=[None] * plan.task_count,
         outputs=[None] * plan.task_count,
@@ -186,11 +185,6 @@ def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:
         template_commit_counts=[0] * len(plan.templates),
         pending_output_count=len(unpack_indices(plan.output_indices)),
     )
-
-
-def _compute_lengths(packed_offsets: bytes) -> list[int]:
-    offsets = unpack_indices(packed_offsets)
-    return list(map(operator.sub, offsets[1:], offsets))
 
 
 _encoder = msgspec.msgpack.Encoder()

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from caravel.protocol import output_forms as limits
 from caravel.protocol.identifiers import compute_digest
-from caravel.protocol.output_forms import CommittedForm, Remainder
+from caravel.protocol.output_forms import Remainder
 from caravel.protocol.structs import Record
 from caravel.protocol.tasks import OutputReference, TaskOutput, TaskSpec
 
@@ -67,9 +67,7 @@ class RemainderTable(Record):
                 spec.remainder_base = self.bases[base_digest]
         if output is not None:
             remainder, base = self.find_remainder(output)
-            spec.committed_form = CommittedForm(
-                output.format_version, output.value_digest, remainder
-            )
+            spec.committed_form = output.build_form(remainder)
             if remainder:
                 spec.remainder_base = base
 
@@ -97,4 +95,5 @@ def replace_value(output: OutputReference, result: TaskOutput) -> OutputReferenc
         is_unverified=result.is_unverified if result.format_version else output.is_unverified,
         format_version=result.format_version,
         value_digest=result.value_digest,
+        parts=result.parts,
     )

@@ -120,7 +120,9 @@ def commit_restore(
     is_equal = has_same_value(output, result)
     if is_equal or is_replaceable:
         output = (
-            replace(output, digest=result.digest) if is_equal else replace_value(output, result)
+            replace(output, digest=result.digest, parts=result.parts)
+            if is_equal
+            else replace_value(output, result)
         )
         is_uploaded = result.receipts is not None and not result.returned_graph
         if is_uploaded and run.context.rules.version >= 4:

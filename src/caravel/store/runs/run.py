@@ -231,6 +231,7 @@ class ActiveRun:
             is_unverified=output.is_unverified,
             format_version=output.format_version,
             value_digest=output.value_digest,
+            parts=None if is_inline else output.parts,
         )
         if (is_stored and not self.add_output_blob(reference, output)) or (
             not (is_stored or is_inline) and self.must_refuse_remainder(output)
@@ -390,7 +391,7 @@ class ActiveRun:
         """Return `failure` as it is kept: shortened if the run has many."""
         record, rules, faults = self.record, self.context.rules, self.get_fault_counts(task_index)
         attempt_count = faults.failure_count + faults.crash_count + faults.isolated_loss_count
-        name = self.get_template(task_index).name
+        name = "getitem" if failure.is_of_item else self.get_template(task_index).name
         run_failure = RunFailure(task_index, name, max(attempt_count, 1), failure, [], is_allowed)
         if not is_allowed:
             record.failure = record.failure or run_failure

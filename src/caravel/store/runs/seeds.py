@@ -11,7 +11,7 @@ from caravel.store.runs.record import RunRecord
 from caravel.store.runs.run import ActiveRun
 
 _POSITION_SIZE = 4
-_POSITION_STRIDE = 1 << 18  # Above the position of any task in a plan.
+_POSITION_STRIDE = 1 << 18  # Only a plan with more items than this has higher positions.
 _MAX_POSITION = (1 << 8 * _POSITION_SIZE) - 1
 _BLOCK_COUNT = _MAX_POSITION // _POSITION_STRIDE + 1
 
@@ -60,11 +60,13 @@ def assign_reuse_seeds(
                 seeds[task_index] = seed
     table_streams = run.reuse_table_streams if is_returned else set()
     offset = run.record.plan.seed_block_index % _BLOCK_COUNT * _POSITION_STRIDE * is_returned
-    for task_index in task_indices if used_streams or table_streams or offset else ():
-        if task_index in outputs or not (seed := run.graph.get_random_seed(task_index)):
-            continue
+    task_indices = task_indices if used_streams or table_streams or offset else ()
+    own_seeds = {x: run.graph.get_random_seed(x) for x in task_indices if x not in outputs}
+    max_position = max(map(_get_position, own_seeds.values()), default=0)
+    stride = (max_position // _POSITION_STRIDE + 1) * _POSITION_STRIDE
+    for task_index, seed in own_seeds.items():
         own_position = _get_position(seed)
-        for position in range(own_position + offset, _MAX_POSITION + 1, _POSITION_STRIDE):
+        for position in range(own_position + offset, _MAX_POSITION + 1, stride) if seed else ():
             if position != own_position:
                 seed = seeds[task_index] = build_task_seed(seed[:RANDOM_SEEDS_SIZE], position)
             if not any(x in used_streams or x in table_streams for x in list_seed_streams(seed)):

@@ -73,6 +73,9 @@ class Fetcher:
         self.meter, self.direct_meter = self.transfers.meter, self.transfers.direct_meter
         self.late_sources = LateSources(clock, self.transfers, self._replace_source)
         self.fetch_count = 0
+        # `PartFetcher` sets these. It shares the connections.
+        self.handle_other_message: Callable[[wire.SourceMessage], None] = lambda _: None
+        self.on_disconnect: Callable[[WorkerId], None] = lambda _: None
         self._worker_id = worker_id
         self._clock = clock
         self._store = store
@@ -165,6 +168,8 @@ class Fetcher:
         if transfer is None:
             if type(message) is wire.ObjectAvailable:
                 self._second_sources.add_copy(message.transfer_id)
+            else:
+                self.handle_other_message(message)
             return
         self.transfers.record_answer(transfer)
         if type(message) is wire.ObjectMissing:
@@ -223,6 +228,11 @@ class Fetcher:
             if is_current and transfer.unreceived_size and (is_lost or is_exhausted):
                 self._replace_source(transfer)
             self._schedule_update()
+        self.on_disconnect(source)
+
+    def queue_message(self, source: WorkerId, message: wire.ReaderMessage) -> None:
+        self.transfers.queue_message(source, message)
+        self._schedule_update()
 
     def _handle_silence(self, source: WorkerId) -> None:
         self.network.disconnect_source(source)

@@ -11,7 +11,7 @@ from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.memory_manager import ExtentSource, MemoryManager, SpillDisk
-from caravel.worker.data.objects import BLOB_TASK_INDEX, ObjectKey, StoredObject, parse_content_key
+from caravel.worker.data.objects import ObjectKey, StoredObject, parse_content_key
 from caravel.worker.data.shared_contents import SharedContents
 
 
@@ -237,7 +237,7 @@ class ObjectStore:
         return pack_fingerprints(
             compute_fingerprint(task_index, digest)
             for _, task_index, digest in keys
-            if task_index != BLOB_TASK_INDEX
+            if task_index >= 0
         )
 
     def release_run(self, run_id: RunId) -> None:

@@ -10,6 +10,7 @@ ObjectKey = tuple[RunId, int, bytes]
 """`(run_id, task_index, digest)`."""
 
 BLOB_TASK_INDEX = -1
+BUNDLE_TASK_INDEX = -2
 _USER_PREFIX = "user:"
 
 
@@ -26,6 +27,10 @@ def parse_content_key(key: ObjectKey) -> ContentKey | None:
     if not key[0].startswith(_USER_PREFIX):
         return None
     return bytes.fromhex(key[0].removeprefix(_USER_PREFIX)), key[2]
+
+
+def build_bundle_key(run_id: RunId, digest: bytes) -> ObjectKey:
+    return run_id, BUNDLE_TASK_INDEX, digest
 
 
 class StoredObject:

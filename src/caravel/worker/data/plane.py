@@ -15,6 +15,8 @@ from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.fetch_storage import BlobReader, LocalFetchStorage
 from caravel.worker.data.fetcher import Fetcher
 from caravel.worker.data.local_store import LocalStore
+from caravel.worker.data.part_bundles import LocalBundler
+from caravel.worker.data.part_fetcher import PartFetcher
 from caravel.worker.data.pool import ConnectionPool
 from caravel.worker.data.sender import Sender
 from caravel.worker.data.server import DataServer
@@ -39,6 +41,8 @@ class DataPlane:
         self.fetcher = Fetcher(worker_id, clock, store, storage, counters, is_zero_copy)
         self.relay = store.reads.relay = ContentRelay(self.fetcher)
         self.sender = Sender(clock, store, self.fetcher, counters, is_zero_copy)
+        self._bundler = self.sender.bundler = LocalBundler(store)
+        self.parts = PartFetcher(worker_id, store, self.fetcher, self._bundler)
         endpoint = self.endpoint = BulkEndpoint(listener, worker_id)
         self.pool = self.fetcher.network = ConnectionPool(
             endpoint, self.fetcher, counters, memory_limit
@@ -46,6 +50,7 @@ class DataPlane:
         self.server = DataServer(endpoint, self.sender, store.arena.descriptor)
 
     def release_run(self, run_id: RunId) -> None:
+        self.parts.release_run(run_id)
         self.fetcher.release_run(run_id)
         self.sender.release_run(run_id)
         self.store.release_run(run_id)
@@ -69,4 +74,5 @@ class DataPlane:
         self.fetcher.close()
         self.pool.close()
         self.server.close()
+        self._bundler.close()
         self.store.close()

@@ -2,6 +2,7 @@
 
 import logging
 import resource
+from collections.abc import Iterator
 
 import msgspec
 
@@ -26,6 +27,15 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = get_decoder(wire.SourceMessage).decode
 
 
+def _encode_headers(messages: list[wire.ReaderMessage]) -> Iterator[bytes]:
+    start = 0
+    for stop, message in enumerate(messages, 1):
+        is_full = stop - start == _MESSAGES_PER_HEADER or type(message) is wire.SelectParts
+        if is_full or stop == len(messages):
+            yield _encode(messages[start:stop])
+            start = stop
+
+
 class ConnectionPool:
     """Implements `FetchNetwork`."""
 
@@ -43,8 +53,7 @@ class ConnectionPool:
         self._counters = counters
 
     def send_messages(self, source: WorkerId, messages: list[wire.ReaderMessage]) -> None:
-        for start in range(0, len(messages), _MESSAGES_PER_HEADER):
-            header = _encode(messages[start : start + _MESSAGES_PER_HEADER])
+        for header in _encode_headers(messages):
             if stream := self.streams.pop(source, None):
                 stream.send_frame(header)
             else:

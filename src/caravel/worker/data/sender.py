@@ -25,7 +25,9 @@ from caravel.worker.data.download import Download
 from caravel.worker.data.fetcher import Fetcher
 from caravel.worker.data.object_fetch import ObjectFetch
 from caravel.worker.data.object_store import ObjectStore
-from caravel.worker.data.objects import BLOB_TASK_INDEX, ObjectKey
+from caravel.worker.data.objects import BLOB_TASK_INDEX, BUNDLE_TASK_INDEX, ObjectKey
+from caravel.worker.data.part_requests import Bundler
+from caravel.worker.data.part_server import ServedBundles
 from caravel.worker.data.relay_tree import RelayTree
 from caravel.worker.data.send_window import SendQueue, SendWindow
 
@@ -64,6 +66,10 @@ class Reader:
     blocked_transfers: list["_Transfer"] = field(default_factory=list)
     idle_tick_count: int = 0
     has_sent: bool = False  # Since the last tick.
+    bundles: ServedBundles | None = None
+
+    def is_waiting(self) -> bool:
+        return bool(self.transfers or (self.bundles and self.bundles.pending_ids))
 
 
 @dataclass(slots=True, eq=False)
@@ -85,6 +91,8 @@ class _Transfer:
 class Sender:
     """With `is_zero_copy`, a bulk object is retained until its reader closes the transfer."""
 
+    bundler: Bundler
+
     def __init__(
         self,
         clock: Clock,
@@ -102,6 +110,7 @@ class Sender:
         self._ready: list[tuple[float, int, _Transfer]] = []
         self._numbers = itertools.count()
         self._busy_readers: dict[Reader, None] = {}
+        self._served_bundles: dict[ServedBundles, None] = {}
         self._window = SendWindow(fetcher.meter)
         self.meter = self._window.meter
         self._is_send_scheduled = self._is_retry_scheduled = self._is_ticking = False
@@ -122,6 +131,8 @@ class Sender:
                 self._open_transfer(reader, message, now + message.slack_s)
             elif type(message) is wire.WatchObject:
                 self._watch_object(reader, message)
+            elif type(message) is wire.SelectParts:
+                self._get_bundles(reader).select_parts(message)
             elif transfer := reader.transfers.get(message.transfer_id):
                 if type(message) is wire.ExtendGrant:
                     transfer.granted_size = message.granted_size
@@ -130,8 +141,10 @@ class Sender:
                         self._schedule_transfer(transfer)
                 else:
                     self._close_transfer(transfer)
+            elif reader.bundles is not None:
+                reader.bundles.release_bundle(message.transfer_id)
         self._send_frames()
-        if reader.transfers and reader not in self._busy_readers:
+        if reader.is_waiting() and reader not in self._busy_readers:
             self._busy_readers[reader] = None
             reader.has_sent = False  # A reader that suspects this worker waits for one tick only.
             if not self._is_ticking:
@@ -149,16 +162,28 @@ class Sender:
         for transfer in list(reader.transfers.values()):
             self._close_transfer(transfer)
         reader.blocked_transfers.clear()
+        if reader.bundles is not None:
+            reader.bundles.release_bundles()
+            self._served_bundles.pop(reader.bundles, None)
+            self._busy_readers.pop(reader, None)
         self._window.remove_queue(reader.link)
 
     def release_run(self, run_id: RunId) -> None:
         self.relay_trees.pop(run_id, None)
+        for bundles in self._served_bundles:
+            bundles.release_bundles(run_id)
+
+    def _get_bundles(self, reader: Reader) -> ServedBundles:
+        if reader.bundles is None:
+            reader.bundles = ServedBundles(self._store, self.bundler, reader.link.send_messages)
+            self._served_bundles[reader.bundles] = None
+        return reader.bundles
 
     def _open_transfer(self, reader: Reader, request: wire.OpenTransfer, due_at: float) -> None:
         key, transfer_id, download = request.key, request.transfer_id, None
         if stored := self._store.get_object(key):
             content, size, stored.is_cacheable = stored.content, stored.size, True
-            if wire.is_bulk_size(size) and not request.depth:
+            if wire.is_bulk_size(size) and not request.depth and key[1] != BUNDLE_TASK_INDEX:
                 tree = self._track_tree(key, size)
                 relay = self._select_relay(tree, reader.worker_id, request.failed_relays)
                 if size >= MIN_SPLIT_OBJECT_SIZE and (
@@ -322,7 +347,7 @@ class Sender:
     def _close_transfer(self, transfer: _Transfer) -> None:
         transfer.is_closed = True
         del transfer.reader.transfers[transfer.transfer_id]
-        if not transfer.reader.transfers:
+        if not transfer.reader.is_waiting():
             self._busy_readers.pop(transfer.reader, None)
         if isinstance(transfer.content, Buffer):
             transfer.content.release()
@@ -333,7 +358,9 @@ class Sender:
             self._clock.call_later(wire.KEEPALIVE_INTERVAL_S, self._handle_tick)
         for reader in list(self._busy_readers):
             reader.idle_tick_count += 1
-            if reader.idle_tick_count * wire.KEEPALIVE_INTERVAL_S > READER_TIMEOUT_S:
+            if not reader.is_waiting():
+                del self._busy_readers[reader]
+            elif reader.idle_tick_count * wire.KEEPALIVE_INTERVAL_S > READER_TIMEOUT_S:
                 logger.info("reader=%s is idle for %s s", reader.worker_id, READER_TIMEOUT_S)
                 reader.link.close()
                 self.remove_reader(reader)

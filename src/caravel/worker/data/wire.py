@@ -6,7 +6,7 @@ An empty list from the source is a keepalive.
 A reader waits only for a relay of smaller depth, so no transfers wait for each other in a cycle.
 """
 
-from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.structs import Message
 from caravel.worker.data.objects import ObjectKey
@@ -74,8 +74,28 @@ class RedirectTransfer(Message):
     depth: int
 
 
-ReaderMessage = OpenTransfer | ExtendGrant | CloseTransfer | WatchObject
-SourceMessage = TransferData | ObjectMissing | RedirectTransfer | OtherReaders | ObjectAvailable
+class SelectParts(Message):
+    """Asks for a bundle, which stays until `CloseTransfer`. The answer may be `ObjectMissing`."""
+
+    transfer_id: int
+    run_id: RunId
+    requests: bytes  # See `part_requests`.
+    size: int  # The expected one.
+
+
+class PartsSelected(Message):
+    """Has the fields of a `Bundle`."""
+
+    transfer_id: int
+    digest: bytes
+    size: int
+    missing_indices: list[int]
+
+
+ReaderMessage = OpenTransfer | ExtendGrant | CloseTransfer | WatchObject | SelectParts
+SourceMessage = (
+    TransferData | ObjectMissing | RedirectTransfer | OtherReaders | ObjectAvailable | PartsSelected
+)
 
 
 def is_bulk_size(size: int) -> bool:

@@ -9,6 +9,7 @@ from caravel.protocol.tasks import TaskSpec
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey, StoredObject, build_blob_key
+from caravel.worker.data.part_fetcher import PartFetcher
 from caravel.worker.execution.blob_cache import BlobCache
 from caravel.worker.execution.executions import Execution
 from caravel.worker.execution.function_literal_pins import PinnedLiterals
@@ -30,7 +31,8 @@ class PinnedExecution(Execution):
 
 
 class ExecutionBuilder:
-    def __init__(self, store: ObjectStore, blobs: BlobCache) -> None:
+    def __init__(self, store: ObjectStore, blobs: BlobCache, parts: PartFetcher) -> None:
+        self._parts = parts
         self._store = store
         self._blobs = blobs
 
@@ -39,9 +41,13 @@ class ExecutionBuilder:
         code = self._blobs.get_template_code(spec.template)
         if code is None or spec.literal_blob_ids or spec.template.literal_list_id:
             return None
+        if (parts := self._parts.get_parts(spec)) and parts.bundles:
+            return None
         inputs = self._store.read_heap_inputs(spec.run_id, spec.inputs)
         if inputs is None:
             return None
+        if parts:
+            self._parts.release_inputs(spec)
         return PinnedExecution(spec, code[0], code[1], inputs)
 
     def pin_execution(self, spec: TaskSpec) -> PinnedExecution | None:
@@ -49,19 +55,26 @@ class ExecutionBuilder:
         run_id, template = spec.run_id, spec.template
         sources: list[DataSource] = []
         stored_keys = {}  # By index in `sources`.
-        for reference in spec.inputs:
-            if reference.inline_data is None:
+        parts = self._parts.get_parts(spec)
+        bundles = parts.bundles if parts else {}
+        for position, reference in enumerate(spec.inputs):
+            if reference.inline_data is None and (not parts or position in parts.whole_positions):
                 stored_keys[len(sources)] = (run_id, reference.task_index, reference.digest)
             sources.append(reference.inline_data or b"")
+        for key in bundles:
+            stored_keys[len(sources)] = key
+            sources.append(b"")
         blob_ids = [*spec.literal_blob_ids, template.function_blob_id]
         if template.environment_blob_id is not None:
             blob_ids.append(template.environment_blob_id)
         pinned_objects = self._pin_sources(run_id, blob_ids, sources, stored_keys)
         if pinned_objects is None:
             return None
+        self._parts.remove_parts(spec)
+        part_bundles = [(sources.pop(len(spec.inputs)), indices) for indices in bundles.values()]
         environment = None if template.environment_blob_id is None else sources.pop()
         execution = PinnedExecution(spec, sources.pop(), environment, sources)
-        execution.pinned_objects = pinned_objects
+        execution.pinned_objects, execution.part_bundles = pinned_objects, part_bundles
         if template.literal_list_id and not self._pin_listed_literals(execution):
             self.unpin_execution(execution)
             return None

@@ -35,6 +35,7 @@ class Execution(msgspec.Struct, eq=False):
     listed_literals: Sequence[
         DataSource
     ] = ()  # Only an executor that loads the function gets them.
+    part_bundles: Sequence[tuple[DataSource, list[int]]] = ()  # See `ExecuteTask`.
 
     def __post_init__(self) -> None:
         template = self.spec.template

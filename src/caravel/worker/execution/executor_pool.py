@@ -283,6 +283,8 @@ class ExecutorPool(Generic[ExecutionT]):
             spec.max_remainder_size,
             spec.remainder_base,
             spec.committed_form,
+            item_readers=template.item_readers,
+            part_bundles=[*execution.part_bundles],
         )
 
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:

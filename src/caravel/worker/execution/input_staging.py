@@ -4,16 +4,18 @@ import asyncio
 import functools
 import time
 from collections import defaultdict
+from collections.abc import Callable
 
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import (
     RunId,
-    WorkerId,
 )
+from caravel.protocol.item_selections import read_selections
 from caravel.protocol.tasks import (
     OutputReference,
     TaskSpec,
 )
+from caravel.worker.data.object_fetch import FetchCallback
 from caravel.worker.data.plane import DataPlane
 from caravel.worker.execution.blob_cache import BlobCache
 from caravel.worker.execution.blob_faults import (
@@ -36,6 +38,19 @@ _FetchResult = tuple[list[OutputReference], StorageFullError | None]
 _FetchStart = tuple[float, int | None]  # The time, and the shard's period.
 
 
+def _start_fetch(request: Callable[[FetchCallback], bool]) -> asyncio.Future[_FetchResult] | None:
+    """Return None if all that `request` asks for is local."""
+
+    def set_result(missing: list[OutputReference], error: StorageFullError | None) -> None:
+        if not fetch.done():
+            fetch.set_result((missing, error))
+
+    if request(set_result):
+        return None
+    fetch: asyncio.Future[_FetchResult] = asyncio.get_running_loop().create_future()
+    return fetch
+
+
 class InputStager:
     events: RunnerListener
 
@@ -48,6 +63,7 @@ class InputStager:
         coroutines: CoroutineGroups,
     ) -> None:
         self._fetcher, self._store = data_plane.fetcher, data_plane.store
+        self._parts = data_plane.parts
         self._blobs = blobs
         self._faults = faults
         self._pool = pool
@@ -59,10 +75,15 @@ class InputStager:
         self._pool.expect_task(spec)
         self._blobs.claim_imported_outputs(spec)
         if not self._blobs.has_blobs(spec):
-            fetch = self._start_fetch(spec.run_id, spec.inputs, urgency_key, spec.relay)
+            fetch = _start_fetch(functools.partial(self._request_inputs, spec, urgency_key))
             self._coroutines.start_coroutine(spec.run_id, self._complete_fetch(spec, fetch, start))
             return False
         on_done = functools.partial(self._handle_fetch_end, spec, start)
+        return self._request_inputs(spec, urgency_key, on_done)
+
+    def _request_inputs(self, spec: TaskSpec, urgency_key: float, on_done: FetchCallback) -> bool:
+        if selections := read_selections(spec.arguments, len(spec.inputs)):
+            return self._parts.fetch_inputs(spec, selections, urgency_key, on_done)
         return self._fetcher.fetch_inputs(
             spec.run_id, spec.inputs, urgency_key, on_done, spec.task_index, spec.relay
         )
@@ -74,6 +95,7 @@ class InputStager:
 
     def release_inputs(self, spec: TaskSpec) -> None:
         self._pool.upcoming_tasks.remove_task(spec)
+        self._parts.release_inputs(spec)
         self._fetcher.release_inputs(spec.run_id, spec.inputs, spec.task_index)
         self._blobs.release_literals(spec)
 
@@ -81,7 +103,10 @@ class InputStager:
         self, run_id: RunId, references: list[OutputReference]
     ) -> list[OutputReference]:
         """Fetch another worker's outputs, and return those now held here as primary copies."""
-        if fetch := self._start_fetch(run_id, references, HAND_OVER_URGENCY_KEY):
+        request = functools.partial(
+            self._fetcher.fetch_inputs, run_id, references, HAND_OVER_URGENCY_KEY
+        )
+        if fetch := _start_fetch(request):
 
             async def wait_for_fetch() -> None:
                 await fetch
@@ -105,24 +130,6 @@ class InputStager:
 
     def release_run(self, run_id: RunId) -> None:
         self._fetch_durations.pop(run_id, None)
-
-    def _start_fetch(
-        self,
-        run_id: RunId,
-        references: list[OutputReference],
-        urgency_key: float,
-        relay: WorkerId | None = None,
-    ) -> asyncio.Future[_FetchResult] | None:
-        """Return None if all `references` are local."""
-
-        def set_result(missing: list[OutputReference], error: StorageFullError | None) -> None:
-            if not fetch.done():
-                fetch.set_result((missing, error))
-
-        if self._fetcher.fetch_inputs(run_id, references, urgency_key, set_result, relay=relay):
-            return None
-        fetch: asyncio.Future[_FetchResult] = asyncio.get_running_loop().create_future()
-        return fetch
 
     async def _complete_fetch(
         self, spec: TaskSpec, fetch: asyncio.Future[_FetchResult] | None, start: _FetchStart

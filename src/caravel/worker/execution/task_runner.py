@@ -78,7 +78,7 @@ class TaskRunner:
         self._store.spill.threads.can_fail = lambda: self._events.has_peers()
         faults = BlobFaultDetector(blob_client, lambda x: self._events.get_shard_period(x))
         self.blobs = BlobCache(blob_client, self._store, faults)
-        self._builder = ExecutionBuilder(self._store, self.blobs)
+        self._builder = ExecutionBuilder(self._store, self.blobs, self.data_plane.parts)
         self._pool: ExecutorPool[PinnedExecution] = ExecutorPool(
             settings, self._store.arena.descriptor, self, self._get_loadable_code
         )
@@ -290,7 +290,7 @@ class TaskRunner:
         if result.unverified_name:
             output.is_unverified, output.unverified_name = True, result.unverified_name
             output.remainder = result.remainder
-        output.needs_checkpoint = result.needs_checkpoint
+        output.needs_checkpoint, output.parts = result.needs_checkpoint, result.parts
         if required_text := spec.template.package_versions:
             output.package_versions = self._packages.describe_unpinned_versions(required_text)
         output.fetch_s = self._stager.take_fetch_duration(spec)

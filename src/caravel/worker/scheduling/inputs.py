@@ -2,6 +2,7 @@
 
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.protocol.read_sizes import get_read_inputs
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import JoinInputsCommitted
 from caravel.worker.scheduling.host import SchedulerHost
@@ -27,7 +28,7 @@ class InputRequests:
         if spec.literal_blob_ids or spec.template.literal_list_id:
             return False
         # A small read from the store takes a round trip and no link time, so many can overlap.
-        outputs = self._list_unrequested(task.run, spec.inputs)
+        outputs = self._list_unrequested(task.run, get_read_inputs(spec))
         return not outputs or (
             all(output.is_stored and not output.holder for output in outputs)
             and sum(output.size for output in outputs) <= MAX_HEAP_OBJECT_SIZE
@@ -40,7 +41,7 @@ class InputRequests:
         if self._runner.fetch_inputs(spec, run.urgency_key):
             self.mark_runnable(task)
         else:
-            outputs = self._list_unrequested(run, spec.inputs)
+            outputs = self._list_unrequested(run, get_read_inputs(spec))
             transfer_s = self._record_requests(run, outputs)
             task.inputs_due_at = state.link_idle_at
             expiry_s = MIN_FETCH_EXPIRY_S + FETCH_EXPIRY_FACTOR * transfer_s

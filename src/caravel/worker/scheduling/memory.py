@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Iterable
 
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MAX_INLINE_OUTPUT_SIZE
+from caravel.protocol.read_sizes import get_read_inputs
 from caravel.worker.scheduling.policy import SPILL_BYTES_PER_S
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 
@@ -61,7 +62,7 @@ class OutputBudget:
         size = int(task.estimate.output_size)
         if size <= self._max_uncounted_size or task_index in run.output_sizes:
             return True
-        growth_size = size - sum([output.size_per_reader for output in task.spec.inputs])
+        growth_size = size - sum([output.size_per_reader for output in get_read_inputs(task.spec)])
         # Thousands of deferred small outputs would run one at a time, as the run's frontier.
         may_wait = size > MAX_HEAP_OBJECT_SIZE and _is_deferrable(task)
         if growth_size > 0 and task_index != run.frontier_index and may_wait:

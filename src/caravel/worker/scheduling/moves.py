@@ -14,6 +14,7 @@ from caravel.protocol.placement import (
     MoveRequest,
     TaskProfile,
 )
+from caravel.protocol.read_sizes import get_read_inputs
 from caravel.protocol.slot_times import estimate_slot_times
 from caravel.worker.scheduling.assignment import (
     count_surplus_tasks,
@@ -178,7 +179,7 @@ class TaskMover:
         size = sum(
             [
                 output.size // min(output.reader_count, MAX_GROUP_WIDTH)
-                for output in task.spec.inputs
+                for output in get_read_inputs(task.spec)
                 if output.holder == worker_id or output.task_index in fetched_indices
             ]
         )

@@ -14,6 +14,7 @@ from caravel.protocol.placement import (
     is_mostly_idle,
     list_task_epochs,
 )
+from caravel.protocol.read_sizes import get_read_inputs
 from caravel.protocol.resource_loads import project_load
 from caravel.protocol.resources import Need
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
@@ -288,7 +289,7 @@ def build_profile(run: LocalRun, spec: TaskSpec, home: WorkerId | None) -> TaskP
     return TaskProfile(
         estimate.duration_s,
         estimate.output_size,
-        summarize_inputs(spec.inputs),
+        summarize_inputs(get_read_inputs(spec)),
         spec.template.cpu_count,
         spec.template.memory_size,
         tuple(spec.excluded_worker_ids),

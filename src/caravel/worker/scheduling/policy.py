@@ -16,6 +16,7 @@ from caravel.protocol.placement import (
     TaskHandle,
     TaskProfile,
 )
+from caravel.protocol.read_sizes import get_read_inputs
 from caravel.protocol.slot_times import add_tasks, estimate_slot_times
 from caravel.protocol.tasks import TaskSpec
 
@@ -73,7 +74,7 @@ def is_expedited(spec: TaskSpec) -> bool:
     """Lost work is already late, and a merge frees memory, so they go first in their run."""
     if len(spec.inputs) < 2 or spec.is_recovery:
         return spec.is_recovery
-    sizes = [output.size for output in spec.inputs if output.reader_count == 1]
+    sizes = [output.size for output in get_read_inputs(spec) if output.reader_count == 1]
     return len(sizes) > 1 and sum(sizes) > spec.estimate.output_size
 
 

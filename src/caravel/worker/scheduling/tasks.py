@@ -154,4 +154,4 @@ class LocalTask(msgspec.Struct, eq=False):
         for position, output in enumerate(inputs):
             moved_output = self.run.moved_outputs.get(output.task_index)
             if moved_output is not None and moved_output.generation > output.generation:
-                inputs[position] = moved_output
+                inputs[position], self.spec.read_inputs = moved_output, None

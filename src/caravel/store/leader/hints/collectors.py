@@ -40,7 +40,7 @@ class CollectorNotices:
         collector = hints.homes.record_commit(task_index, worker_id)
         if collector and collector != worker_id:
             outbox.append((collector, JoinInputsCommitted(hints.get_summary(), task_index, [])))
-        if not output.holder or hints.is_chained[task_index]:
+        if not output.holder or output.parts or hints.is_chained[task_index]:
             return
         can_collect = functools.partial(self._can_collect, hints)
         routes, opened_indices = hints.homes.route_output(output, can_collect)

@@ -102,8 +102,9 @@ class RunHomes:
         )
 
     def list_remote_inputs(self, task_index: int, worker_id: WorkerId) -> list[OutputReference]:
+        """Omit the outputs in parts, of which a task fetches its own when it is ready."""
         outputs = map(self._run.record.outputs.__getitem__, self._run.get_inputs(task_index))
-        return [item for item in outputs if item and item.holder and item.holder != worker_id]
+        return [x for x in outputs if x and x.holder not in (None, worker_id) and not x.parts]
 
     def summarize_expected_inputs(self, task_index: int, default_size: int) -> list[InputSummary]:
         """Return the bytes of a waiting join's inputs that each worker holds or will produce.

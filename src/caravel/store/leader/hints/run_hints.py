@@ -54,6 +54,7 @@ class RunHints:
         self.is_chained = bytearray()  # By task index: it is the only input of its only successor.
         self.has_resource_needs = False
         self.is_mixed = False  # See `store.leader.needs`.
+        self.has_item_readers = False
         self.stages_per_task = 1 / (LOOKAHEAD_TASKS_PER_SLOT * count_pool_slots())
         self._count_pool_slots = count_pool_slots
         self._get_prior = get_prior
@@ -94,6 +95,7 @@ class RunHints:
             prior = self._get_prior(template)
             self.estimates.append(TaskEstimate(index, prior.duration_s, prior.output_size))
             self._template_works_s.append(0.0)
+            self.has_item_readers |= template.item_readers is not None
             self.has_resource_needs |= template.cpu_count > 1 or template.memory_size > 0
             self.is_mixed |= is_mixed([template])
         self.heights += [0] * (task_count - start)

@@ -6,6 +6,7 @@ from xxhash import xxh3_64_intdigest
 
 from caravel.protocol import limits
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.item_selections import has_selections
 from caravel.protocol.placement import (
     Load,
     TaskEstimate,
@@ -14,6 +15,7 @@ from caravel.protocol.placement import (
     is_mostly_idle,
 )
 from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.read_sizes import get_read_inputs, list_read_inputs
 from caravel.protocol.resources import Need
 from caravel.protocol.tasks import summarize_inputs
 from caravel.protocol.worker_messages import (
@@ -136,7 +138,7 @@ class ShardHints:
             if home != worker_id and not is_claim:
                 if home is None:
                     unbound_count = max(unbound_count + 1, spec.group.first_task_count)
-                holders = [home, *[item.holder for item in summarize_inputs(spec.inputs)]]
+                holders = [home, *[item.holder for item in summarize_inputs(get_read_inputs(spec))]]
                 peer_ids += [item for item in holders if item and item != worker_id]
         if is_claim or not specs:  # Another worker has just placed these tasks.
             return
@@ -173,10 +175,12 @@ class ShardHints:
             index = handle.task_index
             handle.group_index, home = groups.group_indices[index], hints.homes.find_home(index)
             call = run.get_template_index(index), run.get_inputs(index), home
-            if call == previous_call and outputs[index] is None:
+            arguments = run.graph.get_arguments(index)[0] if hints.has_item_readers else b""
+            is_selecting = has_selections(arguments)  # Then no other task reads the same bytes.
+            if call == previous_call and outputs[index] is None and not is_selecting:
                 handle.profile_index = profile_index
                 continue
-            previous_call = None if has_task_hints or outputs[index] else call
+            previous_call = None if has_task_hints or outputs[index] or is_selecting else call
             template_index, input_indices, _ = call
             if len(profiles) >= limits.MAX_OFFERED_PROFILE_COUNT:
                 input_indices = ()
@@ -186,10 +190,12 @@ class ShardHints:
             is_fan_out = (
                 can_spread and len(run.graph.get_successors(index)) >= MIN_FAN_OUT_READER_COUNT
             )
-            key = template_index, excluded_ids, group, is_connected, is_fan_out, *input_indices
+            input_keys = [~index] if is_selecting and input_indices else input_indices
+            key = template_index, excluded_ids, group, is_connected, is_fan_out, *input_keys
             profile_index = handle.profile_index = profile_indices.setdefault(key, len(profiles))
             if profile_index == len(profiles):
-                inputs = summarize_inputs(filter(None, map(outputs.__getitem__, input_indices)))
+                references = list(filter(None, map(outputs.__getitem__, input_indices)))
+                inputs = summarize_inputs(list_read_inputs(index, arguments, references))
                 profile = hints.build_profile(index, inputs, group)
                 profile.has_connected_holder, profile.is_fan_out = bool(is_connected), is_fan_out
                 profiles.append(profile)
