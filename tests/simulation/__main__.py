@@ -10,6 +10,7 @@ from functools import partial
 
 from tests.simulation.lineage_scenario import simulate_lineages
 from tests.simulation.lowered_limits import simulate_lowered_limits
+from tests.simulation.pool_scenario import simulate_pools
 from tests.simulation.raft_scenario import simulate_raft
 from tests.simulation.system_scenario import simulate_system
 
@@ -19,6 +20,7 @@ SCENARIOS = {
     "dynamic": functools.partial(simulate_system, is_dynamic=True),
     "limited": functools.partial(simulate_system, is_dynamic=True, has_limits=True),
     "lineages": simulate_lineages,
+    "pools": simulate_pools,
 }
 ALL_SCENARIOS = SCENARIOS | {"lowered": simulate_lowered_limits}  # It has tests of its own.
 MAX_TRACEBACK_COUNT = 2

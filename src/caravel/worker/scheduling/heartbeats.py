@@ -7,7 +7,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from caravel.protocol.identifiers import RunId, get_shard_index
-from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, POLLED_SHARD_COUNT
+from caravel.protocol.limits import (
+    MAX_HANDED_OVER_OUTPUT_COUNT,
+    MAX_HEARTBEAT_RUN_COUNT,
+    POLLED_SHARD_COUNT,
+)
 from caravel.protocol.placement import TaskHandle
 from caravel.protocol.tasks import TaskSpec
 from caravel.protocol.worker_messages import Heartbeat, Ownership, RequestOffer, RunOwnership
@@ -258,7 +262,7 @@ class HeartbeatExchange:
         is_alone = not ownership.has_peers and self._host.get_time() >= shard.peer_return_deadline
         shard.is_drained = (state.is_draining and is_alone) or (
             shard.can_confirm_drain
-            and not ownership.needed_outputs
+            and not self._holds_needed_output(ownership)
             and not any(report.task_count for report in ownership.runs)
         )
         is_outdated = shard.last_sent_at < self._resumed_at
@@ -274,6 +278,13 @@ class HeartbeatExchange:
             shard.has_extra_heartbeat = True
             send_heartbeat = functools.partial(self._send_extra_heartbeat, shard_index)
             self._host.call_later(EXTRA_HEARTBEAT_DELAY_S, send_heartbeat)
+
+    def _holds_needed_output(self, ownership: Ownership) -> bool:
+        """No peer can adopt a lost output, and its reader may wait for this worker's successor."""
+        outputs = ownership.needed_outputs
+        return sum(map(len, outputs.values())) >= MAX_HANDED_OVER_OUTPUT_COUNT or any(
+            itertools.starmap(self._runner.retain_outputs, outputs.items())
+        )
 
     def _send_extra_heartbeat(self, shard_index: int) -> None:
         self._shards[shard_index].has_extra_heartbeat = False
