@@ -61,7 +61,7 @@ def _remove_module(name: str) -> None:
 def _run_missing_setups(environment: Environment, spec: EnvironmentSpec) -> None:
     own_names = [item.name for item in setups.entries.values() if isinstance(item, StoredSetup)]
     for setup in spec.setups:
-        if setup.name not in own_names:
+        if setup.name not in own_names and not setup.is_deferred:
             environment.run_setup(setup)
 
 

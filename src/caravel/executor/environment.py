@@ -20,7 +20,7 @@ from caravel.protocol.errors import SerializationError
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.finalization.copy_policy import copy_policy
 from caravel.serialization.modules.locations import SCRIPT_NAMES, shipped_module_names
-from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.modules.setup_registry import DeferredGlobal, setups
 from caravel.serialization.modules.stored_environment import (
     ENVIRONMENT_VERSION,
     EnvironmentSpec,
@@ -80,6 +80,9 @@ class Environment:
         shipped_module_names.update(spec.modules)
         setups.module_names.update(self._setup_module_names)
         setups.entries.update(enumerate(spec.setups))
+        for setup in spec.setups:
+            if setup.is_deferred:
+                setups.deferred |= dict.fromkeys(dict(setup.assigned_names), DeferredGlobal())
         # They serve spawned children. Here a module's file would lack the client's values.
         paths = [path for path in map(os.fsdecode, spec.search_paths) if path not in sys.path]
         paths += copy_missing_modules(spec, self._directories)
@@ -106,7 +109,7 @@ class Environment:
         initializing_module_names.add(setup.name[0])
         try:
             function.import_modules()
-            if setup.name not in setups.called_names:
+            if setup.is_deferred or setup.name not in setups.called_names:
                 self.hide_modules(function.unimported_names)
                 function.prepare_call()()
                 get_active_state().keep_assignments()

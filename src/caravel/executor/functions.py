@@ -16,12 +16,16 @@ from caravel.serialization.modules.stored_environment import (
     StoredSetup,
     decode_environment,
 )
+from caravel.serialization.task_state.deferred_setups import select_deferred_setups
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.purity import PurityProof
 
 
 class FunctionCache:
-    def __init__(self, copy_data: Callable[[DataSource], bytes]) -> None:
+    def __init__(
+        self, copy_data: Callable[[DataSource], bytes], on_setup: Callable[[], None] = lambda: None
+    ) -> None:
+        self._on_setup = on_setup
         self.context: ActiveContext | None = None
         self.environment_spec = EnvironmentSpec()
         self._copy_data = copy_data
@@ -29,6 +33,7 @@ class FunctionCache:
         self._environment_data: bytes | None = None
         self._environment: Environment | None = None
         self._pending_setups: list[StoredSetup] = []
+        self._deferred_setups: list[StoredSetup] = []  # Those that no task has needed yet.
         self._functions: dict[BlobId, PrivateFunction] = {}
         self.preloaded_ids: set[BlobId] = set()  # No task has brought their code yet.
         self._run_ids: dict[BlobId, RunId] = {}  # Of each function's last call.
@@ -55,6 +60,8 @@ class FunctionCache:
         if self._pending_setups:
             self._run_setups(environment, self.context)
         function = self._functions[function_id]
+        if function.deferred_keys and function_id not in self._run_ids:
+            self._run_deferred_setups(function, environment, self.context)
         environment.hide_modules(function.unimported_names)
         if (previous_run_id := self._run_ids.get(function_id)) != run_id:
             if previous_run_id is None:
@@ -77,9 +84,14 @@ class FunctionCache:
         self.context.prepare_task()
         if self._pending_setups and may_run_setups:
             self._run_setups(environment, self.context)
-        if code.function and not self._pending_setups:
+        if code.function and not (self._pending_setups or self._needs_deferred_setup(code)):
             self.prepare_function(key, code, run_id)
             self.preloaded_ids.add(key[0])
+
+    def _needs_deferred_setup(self, code: FunctionCode) -> bool:
+        return bool(
+            self._deferred_setups and PrivateFunction(self._copy_data(code.function)).deferred_keys
+        )
 
     def _add_environment(self, code: FunctionCode) -> None:
         if code.user_key != self._user_key:
@@ -99,7 +111,8 @@ class FunctionCache:
         environment.install_modules()
         environment.load_version_1_state()
         self.context.search_path.keep_changes()
-        self._pending_setups = list(spec.setups)
+        self._pending_setups = [item for item in spec.setups if not item.is_deferred]
+        self._deferred_setups = [item for item in spec.setups if item.is_deferred]
         if environment.import_count:
             self.context.keep_changes()
         self._environment, self._environment_data = environment, None
@@ -111,6 +124,15 @@ class FunctionCache:
             environment.run_setup(self._pending_setups[0])
             del self._pending_setups[0]
         context.keep_changes()
+
+    def _run_deferred_setups(
+        self, function: PrivateFunction, environment: Environment, context: ActiveContext
+    ) -> None:
+        for setup in select_deferred_setups(self._deferred_setups, function.deferred_keys):
+            environment.run_setup(setup)
+            self._deferred_setups.remove(setup)
+            context.keep_changes()
+            self._on_setup()
 
     def _load_requirements(
         self,

@@ -109,6 +109,10 @@ class HeapMonitor:
         self._statm_descriptor = statm_descriptor
         self._initial_size = self._trimmed_size = measure_anonymous_size(statm_descriptor)
 
+    def reset_size_limit(self) -> None:
+        """Count the present task as the first, since it loads a model."""
+        self._size_limit = None
+
     def prepare_heap(self, payload_size: int) -> None:
         """Let the next allocations use huge pages, if the task has `payload_size` bytes of values.
 

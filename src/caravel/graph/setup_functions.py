@@ -1,11 +1,13 @@
 """The `setup` decorator: the one way to run code in each executor."""
 
+import functools
 import inspect
 import sys
 import types
 from collections.abc import Callable, Iterable
-from typing import Any, TypeVar
+from typing import Any, TypeVar, overload
 
+from caravel.graph.deferred_setups import record_deferred_globals
 from caravel.graph.signatures import check_signature
 from caravel.graph.traversal import build_serialization_error
 from caravel.protocol.errors import GraphError
@@ -38,13 +40,24 @@ from caravel.serialization.user_classes.classes import describe_class_layout, re
 F = TypeVar("F", bound=Callable[[], object])
 
 
-def setup(function: F, /) -> F:
+@overload
+def setup(function: F, /, *, in_client: bool = True) -> F: ...
+@overload
+def setup(*, in_client: bool = True) -> Callable[[F], F]: ...
+def setup(function: Any = None, /, *, in_client: bool = True) -> Any:
     """Call `function` now, and once in each executor before its first task.
 
     Use it for connections and for the state of installed packages. The globals that it assigns
     keep each executor's own values, unless the client changes them later. Executors run the top
     level of local modules that it imports.
+
+    With `in_client=False`, only executors call it, before the first task that reads a global which
+    it assigns. Use that for a model.
     """
+    if type(in_client) is not bool:
+        raise GraphError(f"{in_client=!r:.80} must be True or False")
+    if function is None:
+        return functools.partial(setup, in_client=in_client)
     body = inspect.unwrap(function)
     is_deferred = inspect.iscoroutinefunction(body) or inspect.isgeneratorfunction(body)
     if type(body) is not types.FunctionType or is_deferred:
@@ -52,19 +65,23 @@ def setup(function: F, /) -> F:
     check_signature(body.__name__, function, 0, ())
     name = body.__module__, body.__qualname__
     if running_task.capture_context is not None:  # An executor imports the function's module.
-        function()
-        setups.called_names.add(name)
+        if in_client or name not in [item.name for item in _list_deferred_setups()]:
+            function()
+            setups.called_names.add(name)
         return function
-    previous_module_names = setups.module_names.copy()
+    previous_module_names, previous_deferred = setups.module_names.copy(), setups.deferred.copy()
+    # An edited definition replaces the earlier one.
+    replaced_keys = [key for key in setups.entries if _is_redefined(key, body)]
     try:
-        entry = _call_and_record(function, body)
+        _remove_deferred_globals(replaced_keys)
+        entry = (_call_and_record if in_client else _record_deferred)(function, body)
     except BaseException:
-        setups.module_names = previous_module_names
+        setups.module_names, setups.deferred = previous_module_names, previous_deferred
         setups.version += 1
         raise
-    if body.__name__ != "<lambda>":  # An edited definition replaces the earlier one.
-        for key in [key for key in setups.entries if _is_redefined(key, body)]:
-            del setups.entries[key], setups.callback_roots[key]
+    for key in replaced_keys:
+        del setups.entries[key]
+        setups.callback_roots.pop(key, None)
     setups.entries[body] = entry
     return function
 
@@ -73,7 +90,45 @@ def _is_redefined(previous: object, body: types.FunctionType) -> bool:
     """The closures of one definition are different functions."""
     assert type(previous) is types.FunctionType
     names = {(item.__module__, item.__qualname__) for item in (previous, body)}
-    return len(names) == 1 and previous.__code__ is not body.__code__
+    return (
+        len(names) == 1 and previous.__code__ is not body.__code__ and body.__name__ != "<lambda>"
+    )
+
+
+def _list_deferred_setups(excluded_keys: Iterable[object] = ()) -> list[StoredSetup]:
+    entries = (item for key, item in setups.entries.items() if key not in excluded_keys)
+    return [item for item in entries if isinstance(item, StoredSetup) and item.is_deferred]
+
+
+def _remove_deferred_globals(replaced_keys: list[object]) -> None:
+    names = {name for x in _list_deferred_setups(replaced_keys) for name, _ in x.assigned_names}
+    for name in setups.deferred.keys() - names:
+        del setups.deferred[name]
+        setups.values.pop(name, None)  # `run_sequential` may have set it.
+
+
+def _record_deferred(
+    function: Callable[[], object], body: types.FunctionType
+) -> StoredSetup | Exception:
+    """Like `_call_and_record`, without the call."""
+    module_names = _record_imports(body)
+    capture = FunctionCapture(function, (), imports_modules=False)
+    collector = capture.collector
+    module_names += list_import_closure(collector.unimported_names)
+    setups.module_names.update(module_names)
+    if isinstance(entry := _build_entry(capture, body, module_names), StoredSetup):
+        keys = record_deferred_globals(body, collector, _list_callback_roots(collector))
+        entry.assigned_names, entry.is_deferred = [(key, True) for key in keys], True
+    return entry
+
+
+def _record_imports(body: types.FunctionType) -> list[str]:
+    """Return the local modules whose top level executors run for the function."""
+    setups.codes.add(body.__code__)
+    module_names = list_import_closure(scan_function(body, body.__module__).imported_names)
+    setups.module_names.update(module_names)
+    setups.record_values(_find_unpicklable_globals(module_names))
+    return module_names
 
 
 def _call_and_record(
@@ -81,10 +136,7 @@ def _call_and_record(
 ) -> StoredSetup | Exception:
     """Return the error that `submit` must raise, if the function cannot be sent."""
     code_paths = scan_function(body, body.__module__)
-    setups.codes.add(body.__code__)
-    module_names = list_import_closure(code_paths.imported_names)
-    setups.module_names.update(module_names)
-    setups.record_values(_find_unpicklable_globals(module_names))
+    module_names = _record_imports(body)
     # Executors repeat the call, so they need the values from before it.
     capture = FunctionCapture(function, (), imports_modules=False)
     previous_globals, previous_modules = _read_globals(), set(list_local_modules())
@@ -115,8 +167,16 @@ def _call_and_record(
     values: list[Any] = [setups.values[key] for key, _, _ in classes]
     for cls in {*changed_names, *values}:
         record_attributes(cls, changed_names.get(cls, ()))
-    setups.code_paths.update(capture.collector.code_paths)
     setups.callback_roots[body] = _list_callback_roots(capture.collector)
+    if isinstance(entry := _build_entry(capture, body, module_names), StoredSetup):
+        entry.assigned_names, entry.classes = sorted(assigned_names.items()), classes
+    return entry
+
+
+def _build_entry(
+    capture: FunctionCapture, body: types.FunctionType, module_names: list[str]
+) -> StoredSetup | Exception:
+    setups.code_paths.update(capture.collector.code_paths)
     for source in filter(None, map(get_source, module_names)):
         setups.code_paths.add(source.code_paths)
         register_shipped_code(source.text, source.code_paths.imported_names)
@@ -130,8 +190,7 @@ def _call_and_record(
         capture.data,
         [item.data for item in capture.literals],
         sorted({*module_names}),
-        sorted(assigned_names.items()),
-        classes,
+        [],
     )
 
 

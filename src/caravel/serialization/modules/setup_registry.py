@@ -5,7 +5,7 @@ import itertools
 import sys
 import types
 from collections.abc import Mapping
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from caravel.serialization.modules.code_paths import CodePaths, GlobalPath
 from caravel.serialization.modules.stored_environment import GlobalName, StoredSetup
@@ -30,6 +30,14 @@ class ValueMonitor(Protocol):
     def describe_resource_change(self) -> str | None: ...
 
 
+class DeferredGlobal(NamedTuple):
+    """A global that a setup function with `in_client=False` assigns or changes."""
+
+    placeholder: object = None  # The client's value at that function's definition.
+    monitor: ValueMonitor | None = None  # Of a placeholder that the function changes in place.
+    roots: list[GlobalPath | type | str] = []  # The code that the executors' value may hold.
+
+
 class SetupRegistry:
     """In an executor, it has the client's entries, so that a task can bind and submit."""
 
@@ -42,6 +50,7 @@ class SetupRegistry:
         self.callback_roots: dict[object, list[GlobalPath | type | str]] = {}
         self.module_names: set[str] = set()  # The local modules whose top level executors run.
         self.called_names: set[GlobalName] = set()  # Of the functions, if an executor's import did.
+        self.deferred: dict[GlobalName, DeferredGlobal] = {}
         self.values: dict[GlobalName, object] = {}
         self.monitors: dict[GlobalName, ValueMonitor] = {}  # Of `values`, in the client only.
         # The keys of values that share objects. If one value changes, all of them are sent.
@@ -70,6 +79,15 @@ class SetupRegistry:
                 return None
             binding = entry[0]
         return binding if all(item.is_unchanged() for item in self.list_monitors(binding)) else None
+
+    def find_deferred_key(self, value: object, binding: GlobalName) -> GlobalName | None:
+        """Return the deferred global for which the global `binding`, with `value`, stands."""
+        if (entry := self.deferred.get(binding)) and (
+            value is None or value is entry.placeholder or value is self.values.get(binding)
+        ):
+            return binding
+        entries = self.deferred.items()  # `from module import MODELS` gives a dict another name.
+        return next((key for key, x in entries if x.monitor and x.placeholder is value), None)
 
     def describe_resource_change(self, resource: object) -> str | None:
         """Return how the client has changed `resource`, if a setup function created it."""

@@ -44,6 +44,8 @@ class StoredSetup(Record):
     assigned_names: list[tuple[GlobalName, bool]]
     # Those of them that are classes which it has defined, with their tokens and layouts.
     classes: list[tuple[GlobalName, str, str]] = []
+    # It has `in_client=False`, and runs before the first task that reads one of `assigned_names`.
+    is_deferred: bool = False
 
 
 class Version1Path(Record):

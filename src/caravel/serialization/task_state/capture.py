@@ -80,6 +80,7 @@ class FunctionCapture:
         imports_modules: bool = True,
         placeholders: dict[GlobalName, int] | None = None,
         indexed_ids: Collection[int] = (),
+        omitted_ids: Collection[int] = (),
     ) -> None:
         self.function = function
         self.root_sets = root_sets
@@ -99,6 +100,7 @@ class FunctionCapture:
         self.monitor: ChangeMonitor | None = None
         self._error: Exception | None = None
         self._indexed_ids = indexed_ids
+        self._omitted_ids = omitted_ids
         self.is_indexed = bool(indexed_ids)
         self._shares_collections = not indexed_ids
         self._copies: list[CollectionCopy] = []
@@ -263,6 +265,7 @@ class FunctionCapture:
         stored = StoredFunction(sorted(collector.sources), data, buffers, blob_ids)
         stored.submodule_names = list(collector.submodule_names)
         stored.unimported_names = sorted(collector.unimported_names)
+        stored.deferred_keys = self._list_deferred_keys()
         id_sets = [snapshot.mutable_ids, *(item.mutable_ids for item in self._copies)]
         self.memory_indices = {key: index for index, key in enumerate(collector.instances)}
         # The others are temporary results of reducers.
@@ -289,6 +292,16 @@ class FunctionCapture:
             if key not in self._indexed_ids and key not in pickler.buffer_objects
         }
 
+    def _list_deferred_keys(self) -> list[GlobalName]:
+        """Leave out those that only the tasks which the function binds can read."""
+        collector = self.collector
+        bound_ids = collector.task_ids - collector.used_ids
+        if collector.deferred_keys and bound_ids and not self._omitted_ids:
+            capture = FunctionCapture(self.function, self.root_sets, False, omitted_ids=bound_ids)
+            capture.verify_content()
+            collector = capture.collector
+        return sorted(collector.deferred_keys)
+
     def _list_guarded_regions(self) -> list[tuple[int, int]]:
         if not (self.buffers and self._arrays):
             return []
@@ -303,6 +316,7 @@ class FunctionCapture:
         self.collector = StateCollector(roots, search, self._is_shallow)
         self.collector.placeholders = self._placeholders
         self.collector.class_scope = self._class_scope
+        self.collector.omitted_ids = self._omitted_ids
         pickler = StatePickler(self.collector, self._shares_collections, self._indexed_ids)
         pickler.aliases, pickler.find_link = aliases, self.collector.find_link
         try:

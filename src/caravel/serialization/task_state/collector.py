@@ -10,7 +10,7 @@ import operator
 import pkgutil
 import sys
 import types
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
@@ -113,6 +113,8 @@ class StateCollector(GlobalReader):
         self.constant_set: ConstantSet | None = None  # Set when the pickle ends.
         self._is_shallow = is_shallow
         self._is_complete = False
+        self.task_ids: set[int] = set()  # Of the `Task` objects, if there are deferred globals.
+        self.omitted_ids: Collection[int] = ()  # Those of them that are left out.
         self.class_scope = ""  # The `scope` of `copy_class`.
         self.generator_keys: list[int] = []  # The states of `generators` at this capture.
         self._started_classes: set[type] = set()
@@ -301,6 +303,10 @@ class StateCollector(GlobalReader):
     def reduce_value(self, value: Any) -> Any:
         if type(value) is _Deferred:
             return value.reduce()
+        if setups.deferred and hasattr(type(value), "create_binding"):
+            self.task_ids.add(id(value))
+            if id(value) in self.omitted_ids:
+                return tuple, ()
         if (key := setups.get_key(value)) is not None:
             return self._refer_to_setup_value(key).reduction
         if type(value) is UnavailableValue:  # A task binds further tasks.

@@ -13,6 +13,7 @@ import typing
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from caravel.protocol.errors import SerializationError
 from caravel.serialization.modules.code_paths import (
     ALL_ITEMS,
     ANY_ITEM,
@@ -64,10 +65,15 @@ from caravel.serialization.task_state.resource_search import (
     find_pickling_error,
     require_portable_type,
 )
-from caravel.serialization.task_state.resources import resolve_optional_import
+from caravel.serialization.task_state.resources import (
+    UnavailableValue,
+    resolve_deferred_value,
+    resolve_optional_import,
+)
 from caravel.serialization.task_state.state_reducers import Assignment, Call
 
 # The import system, `warnings`, pytest and IPython bind these.
+_BINDING_METHOD_NAMES = frozenset({"bind", "map", "options"})
 _SYSTEM_NAME = re.compile(
     r"__(\w*annotat\w+|builtins?|cached|loader|name|package|path|spec|warningregistry)__"
     r"|@.*|_+|_i*\d*|_[iod]h|In|Out|exit|quit|get_ipython"
@@ -96,6 +102,11 @@ def _may_hold_instances(item: object) -> bool:
     return type(item) is not Assignment or type(item.arguments[2]) not in (*SCALAR_TYPES, Call)
 
 
+def _find_deferred_key(value: object, binding: tuple[str, str]) -> tuple[str, str] | None:
+    is_unset = value is ABSENT or type(value) is UnavailableValue
+    return setups.find_deferred_key(None if is_unset else value, binding)
+
+
 class GlobalReader(ReferenceCollector):
     def __init__(self, other_roots: Iterable[Root], search: ResourceSearch | None) -> None:
         """With `search`, the objects that cannot be pickled are replaced."""
@@ -104,6 +115,8 @@ class GlobalReader(ReferenceCollector):
         self.global_values: dict[tuple[str, str], object] = {}  # By module and name.
         self.placeholders: dict[tuple[str, str], int] = {}  # Pickled instead of those values.
         self.setup_keys: dict[tuple[str, str], None] = {}  # Of the values that executors create.
+        self.deferred_keys: dict[tuple[str, str], None] = {}  # See `SetupRegistry.deferred`.
+        self.used_ids: set[int] = set()  # Of the globals that the code does more with than bind.
         self.namespaces: list[dict[str, Any]] = []
         self.fingerprints: list[Callable[[], object]] = []  # They read all other state.
         self.output_roots: dict[Root, None] = {}  # The code that the function may return.
@@ -208,6 +221,8 @@ class GlobalReader(ReferenceCollector):
             return self._read_namespace(namespace)
         items = self._read_global(namespace, names[0])
         value = namespace.get(names[0], ABSENT)
+        if setups.deferred and (len(names) == 1 or names[1] not in _BINDING_METHOD_NAMES):
+            self.used_ids.add(id(value))
         self._check_library_function(value)
         if value is importlib.import_module and names[0] != "import_module":
             self._add_root(ANY_MODULE)
@@ -353,7 +368,9 @@ class GlobalReader(ReferenceCollector):
             return []
         reference = self._get_reference(namespace)
         imported_name = get_registered_name(get_namespace(value))
-        if (key := setups.get_key(value, (module_name or "", name))) is not None:
+        if setups.deferred and (key := _find_deferred_key(value, (module_name or "", name))):
+            value = self._refer_to_deferred_value(key)
+        elif (key := setups.get_key(value, (module_name or "", name))) is not None:
             value = self._refer_to_setup_value(key)
         elif is_optional and get_module_kind(imported_name) is ModuleKind.INSTALLED:
             value = Call(resolve_optional_import, imported_name)
@@ -384,6 +401,20 @@ class GlobalReader(ReferenceCollector):
         self._add_root(key[0])
         self.setup_keys[key] = None
         return Call(resolve_setup_value, *key)
+
+    def _refer_to_deferred_value(self, key: tuple[str, str]) -> Call:
+        _, monitor, roots = setups.deferred[key]
+        if monitor and not monitor.is_unchanged():
+            raise SerializationError(
+                f"{key[1]} has changed since the definition of the setup function with "
+                "in_client=False that changes it too; keep the client's values in another global"
+            )
+        if key not in self.deferred_keys:
+            self.deferred_keys[key] = None
+            self.fingerprints += [monitor.is_unchanged] if monitor else []
+            self._optional_roots += roots
+            self._add_root(key[0])
+        return Call(resolve_deferred_value, *key)
 
     def _add_value(self, owner_name: str | None, name: str, value: object) -> None:
         self.values.append(value)
@@ -430,7 +461,10 @@ class GlobalReader(ReferenceCollector):
         if "." in name[1]:
             self._add_root(GlobalPath(name[0], (name[1].partition(".")[0],)))
             return []
-        return self._read_path(GlobalPath(name[0], name[1:]), id(value) not in self._called_ids)
+        used_ids, self.used_ids = self.used_ids, set()  # No code names it here.
+        items = self._read_path(GlobalPath(name[0], name[1:]), id(value) not in self._called_ids)
+        self.used_ids = used_ids
+        return items
 
     def _add_annotation_names(self, definition: Any) -> None:
         """`typing.get_type_hints` evaluates text in the module's namespace."""

@@ -47,6 +47,7 @@ class PrivateFunction:
         self._value_data = b"" if self._stored else data
         self.literal_blob_ids = self._stored.literal_blob_ids if self._stored else []
         self.unimported_names = self._stored.unimported_names if self._stored else []
+        self.deferred_keys = self._stored.deferred_keys if self._stored else []
         self._state = LiveState()
         self._function: Any = None
         self._generators: list[object] = []

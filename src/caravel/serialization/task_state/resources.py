@@ -155,6 +155,16 @@ def refuse_resource(message: str) -> object:
     return value
 
 
+def resolve_deferred_value(module_name: str, name: str) -> object:
+    """A task that only binds the readers of a deferred global does not run its setup function."""
+    if (module_name, name) in setups.values:
+        return setups.values[module_name, name]
+    return refuse_resource(
+        f"the setup function with in_client=False that assigns {name} has not run for this task; "
+        f"read {name} in the task's own function, or call the task that reads it by its global name"
+    )
+
+
 def resolve_optional_import(name: str) -> object:
     """Import a global that no code names, and that workers may lack."""
     try:

@@ -28,6 +28,8 @@ class StoredFunction(Record):
     guarded_regions: list[tuple[int, int]] = []
     # For the function of `node[key]`: for each output with several item tasks, their keys.
     item_keys: list[list[ItemKey]] = []
+    # The globals that a call reads, and that a setup function with `in_client=False` assigns.
+    deferred_keys: list[tuple[str, str]] = []
 
 
 _decode_function = msgspec.msgpack.Decoder(StoredFunction).decode
