@@ -19,6 +19,7 @@ import uuid
 import numpy as np
 import pytest
 
+from caravel.serialization.adapters.torch_tensors import set_autograd_state
 from caravel.serialization.identity.pickles import PickleHasher
 from caravel.serialization.memory.arrays import build_array, build_transposed_array
 from caravel.serialization.pickling.columns import load_dict_items
@@ -28,7 +29,6 @@ from caravel.serialization.pickling.reducers import _create_code
 from caravel.serialization.restricted.file_handles import load_without_file_handles
 from caravel.serialization.restricted.loader import load_restricted_value
 from caravel.serialization.restricted.placeholders import RestrictedValueError
-from caravel.serialization.tensors import set_autograd_state
 from caravel.serialization.values import deserialize_value, serialize_value
 from tests.unit.data_samples import SAMPLE_BUILDERS
 

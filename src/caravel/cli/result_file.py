@@ -6,7 +6,7 @@ from typing import Any
 
 import cloudpickle
 
-from caravel.serialization.library_objects import find_stable_reducer
+from caravel.serialization.pickling.stable_reducers import find_stable_reducer
 
 
 class _ResultPickler(cloudpickle.Pickler):  # type: ignore[misc]

@@ -33,7 +33,6 @@ from caravel.serialization.identity.captured_literals import (
     is_local_name,
 )
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
-from caravel.serialization.open_datasets import FileIdentity, VerifyingOpener
 from caravel.serialization.pickling.canonical import ValuePickler
 from caravel.serialization.pickling.pickler import is_class_pickled_by_value
 from caravel.serialization.pickling.reducers import (
@@ -42,6 +41,7 @@ from caravel.serialization.pickling.reducers import (
     reduce_cell,
 )
 from caravel.serialization.release_0_4 import pickler as release_0_4
+from caravel.serialization.resource_types.file_identity import FileIdentity, VerifyingOpener
 from caravel.serialization.task_state.class_state import get_plain_function, select_attributes
 from caravel.serialization.task_state.live_state import client_instances
 from caravel.serialization.task_state.resources import describe_resource
@@ -464,7 +464,7 @@ def _list_components(value: Any) -> object:
 
 def _reduce_object(value: Any) -> object:
     cls = type(value)
-    reducer = release_0_4.REDUCERS_BY_TYPE_NAME.get(cls.__name__) or copyreg.dispatch_table.get(cls)
+    reducer = release_0_4.find_named_reducer(cls) or copyreg.dispatch_table.get(cls)
     reduction = NotImplemented if reducer is None else reducer(value)
     if reduction is NotImplemented:
         reduction = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)

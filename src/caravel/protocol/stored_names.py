@@ -51,7 +51,7 @@ _ROWS = (
     (
         "serialization.buffer_views",
         "serialization.memory.buffer_views",
-        "build_arrow_buffer build_buffer_view build_tensor_storage",
+        "build_buffer_view",
     ),
     (
         "serialization.classes",
@@ -111,6 +111,35 @@ _ROWS = (
         "fill_class_constant fill_task_class load_class_constant load_enum_value "
         "load_task_class select_enum_value",
     ),
+    ("serialization.buffer_views", "serialization.adapters.pyarrow", "build_arrow_buffer"),
+    (
+        "serialization.tensors",
+        "serialization.adapters.torch_tensors",
+        "refuse_gradient refuse_hook set_autograd_state wrap_storage",
+    ),
+    ("serialization.library_objects", "serialization.adapters.torch_tensors", "load_storage"),
+    ("serialization.buffer_views", "serialization.adapters.torch_tensors", "build_tensor_storage"),
+    ("serialization.geometry_objects", "serialization.adapters.shapely", "load_geometry"),
+    ("serialization.geometry_objects", "serialization.adapters.geopandas", "set_column_state"),
+    (
+        "serialization.open_datasets",
+        "serialization.resource_types.file_identity",
+        "FileIdentity VerifyingOpener",
+    ),
+    ("serialization.zarr_paths", "serialization.adapters.zarr_paths", "build_group"),
+    (
+        "serialization.storage_objects",
+        "serialization.adapters.zarr",
+        "set_store_state set_zarr_node_state",
+    ),
+    (
+        "serialization.context.option_credentials",
+        "serialization.adapters.fsspec",
+        "create_file_system",
+    ),
+    ("serialization.storage_objects", "serialization.adapters.rioxarray", "RasterFile"),
+    ("serialization.storage_objects", "serialization.adapters.xarray", "create_lazy_array"),
+    ("serialization.library_objects", "serialization.pickling.stable_reducers", "set_attributes"),
 )
 DEFINING_MODULES: dict[str, dict[str, str]] = {}
 """By stored module and member, the module that defines it."""

@@ -104,8 +104,8 @@ def pickle_output(value: Any, format_version: int) -> OutputPickler:
     pickler = _pickle_object(
         value, functools.partial(OutputPickler, format_version, None), _create_linker()
     )
-    if pickler.has_dtype_cache:
-        output_stability.mark_unverified("a nullable pandas dtype")
+    if pickler.unverified_name:
+        output_stability.mark_unverified(pickler.unverified_name)
     if pickler.has_source_path:
         output_stability.check_source_paths(pickler.object_types)
     return pickler

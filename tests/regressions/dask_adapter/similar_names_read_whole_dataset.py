@@ -11,7 +11,7 @@ import numpy as np
 import xarray as xr
 from _support import IS_CONTROL, exit_with_verdict, start_value_client
 
-from caravel.serialization import open_datasets
+from caravel.serialization.adapters import open_datasets
 
 paths = ["day01.nc" if IS_CONTROL else "day1.nc", "day10.nc", "day2A.nc"]
 paths.append("day02.nc" if IS_CONTROL else "day2.nc")

@@ -13,8 +13,8 @@ from caravel.graph.dask_adapter.locations import (
     locate_path,
 )
 from caravel.graph.dask_adapter.partitions import PersistedPartition, remove_xarray_graphs
+from caravel.serialization.adapters.xarray import get_array_manager, is_file_replaced
 from caravel.serialization.pickling.canonical import NUMBER_TYPES
-from caravel.serialization.storage_objects import is_file_replaced
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value
 
@@ -128,8 +128,7 @@ def _is_client_file_array(array: Any) -> bool:
         array = getattr(array, "array", None)
     if not is_instance(array, "xarray.backends", "BackendArray"):
         return False
-    manager = getattr(array, "manager", None)
-    manager = manager or getattr(getattr(array, "datastore", None), "_manager", None)
+    manager = get_array_manager(array)
     if type(array).__name__ == "ScipyArrayWrapper" and type(manager).__name__ == "DummyFileManager":
         return True
     return "/vsimem/" in str(getattr(manager, "_args", ())) or is_file_replaced(manager)

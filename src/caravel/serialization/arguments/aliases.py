@@ -15,9 +15,12 @@ from caravel.serialization.memory.array_memory import (
     build_view,
     describe_view,
     find_overlapping_groups,
+    may_overlap,
+)
+from caravel.serialization.memory.frames import (
+    get_frame_access,
     list_blocks,
     list_unprotected_blocks,
-    may_overlap,
 )
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.buffers import (
@@ -95,11 +98,12 @@ def _describe_global_block(
     frame: Any, index: int, owner_id: int, capture: FunctionCapture
 ) -> tuple[int, Call, bool] | None:
     """Return an item of `build_linked_frame`'s `views`, if the block views a global array."""
-    block = frame._mgr.blocks[index]
-    reduction = reduce_global_view(block.values, capture.arrays_by_owner[owner_id], capture)
+    access = get_frame_access(frame)
+    values = access.list_block_values(frame)[index]
+    reduction = reduce_global_view(values, capture.arrays_by_owner[owner_id], capture)
     if reduction is None:
         return None
-    return index, Call(reduction[0], *reduction[1]), block.refs.has_reference()
+    return index, Call(reduction[0], *reduction[1]), access.is_block_shared(frame, index)
 
 
 def build_linked_frame(
@@ -108,10 +112,7 @@ def build_linked_frame(
     """Each of `views` has a block's index, its array, and whether pandas copies it at a write."""
     for index, view, has_reference in views:
         if isinstance(view, np.ndarray):  # Outside a task, the frame keeps its own copy.
-            block = frame._mgr.blocks[index]
-            block.values = view
-            if has_reference:  # It stands for the client's other frame.
-                block.refs.add_reference(block)
+            get_frame_access(frame).replace_block(frame, index, view, has_reference)
     return build_read_only_frame(frame, *read_only_indices) if read_only_indices else frame
 
 

@@ -6,6 +6,7 @@ import types
 from collections.abc import Iterator, Sequence
 from typing import Any, TypeVar
 
+from caravel.serialization.adapters.registry import get_adapter, has_trait
 from caravel.serialization.arguments.decoder import link_rows, list_rows
 from caravel.serialization.arguments.pickler import (
     MIN_SHARED_COLLECTION_LENGTH,
@@ -137,8 +138,8 @@ def _copy_object(item: object, argument: ArgumentSnapshot) -> object:
         return SharedValue(item)
     if cls in _COPYABLE_TYPES:
         return copy.copy(item)
-    if (cls.__module__, cls.__name__) == ("torch.storage", "UntypedStorage"):
-        return item.clone()  # type: ignore[attr-defined]
+    if has_trait(cls, "raw_storage") and (tensors := get_adapter(cls.__module__).tensors):
+        return tensors.copy_storage(item)
     if not is_plain_user_class(cls) or issubclass(cls, dict) or hasattr(cls, "__del__"):
         return f"<{cls.__name__}>"
     item_copy: object = object.__new__(cls)

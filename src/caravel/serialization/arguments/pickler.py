@@ -11,8 +11,9 @@ from collections.abc import Collection
 from typing import Any
 
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
-from caravel.serialization.library_objects import find_stable_reducer
-from caravel.serialization.pandas_blocks import BlockSeparator, uses_copy_on_write
+from caravel.serialization.adapters.interface import Reducer, StorageReducer
+from caravel.serialization.adapters.registry import describe_class, has_trait
+from caravel.serialization.memory.frames import list_lazy_copies
 from caravel.serialization.pickling.canonical import NUMBER_TYPES
 from caravel.serialization.pickling.columns import Reduction
 from caravel.serialization.pickling.container_views import (
@@ -29,20 +30,20 @@ from caravel.serialization.pickling.pickler import (
 )
 from caravel.serialization.pickling.reducers import get_global_name
 from caravel.serialization.pickling.set_layout import SetReducer, has_pickle_order
+from caravel.serialization.pickling.stable_reducers import find_stable_reducer
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.state_reducers import Call
-from caravel.serialization.tensors import ArgumentTensorReducer, HookFilter, is_torch_type
 from caravel.serialization.user_classes.classes import has_base_class, is_frozen_dataclass
 
 MIN_SHARED_COLLECTION_LENGTH = 128
 _COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
 # NumPy's own pickle of a record loads as one that ignores writes.
-_ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray"), ("numpy", "void"), ("pandas", "NDFrame")})
+_ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray"), ("numpy", "void")})
 _VALUE_BASE_CLASSES = frozenset(
     {("pathlib", "PurePath"), ("enum", "Enum"), ("decimal", "Decimal"), ("uuid", "UUID")}
     | {("datetime", "date"), ("datetime", "timedelta"), ("builtins", "complex")}
-    | {("numpy", "generic"), ("numpy", "ndarray"), ("shapely", "Geometry")}
+    | {("numpy", "generic"), ("numpy", "ndarray")}
 )
 
 Override = tuple[Any, tuple[Any, ...] | None]
@@ -68,7 +69,7 @@ class ArgumentPickler(CodePickler):
         self._parts: list[Any] = []
         self._part_indices: dict[int, int] = {}
         self._aliases: Any = None
-        self._tensor_reducer: ArgumentTensorReducer | None = None
+        self._tensor_reducer: StorageReducer | None = None
         self._whole_keys: set[int] = set()  # Of the storages in which slices overlap.
         self._viewed_dicts: dict[int, object] = {}  # By `id`, those whose views were detached.
         self._later_dict_ids: set[int] = set()  # Of those that follow their views in the pickle.
@@ -78,8 +79,8 @@ class ArgumentPickler(CodePickler):
         self._nans: NanTable | None = None
         self._set_reducer: SetReducer | None = None
         # For a dataframe that is no part, because its cells hold objects of the rest of its call.
-        self._block_separator: BlockSeparator | None = None
-        self._pandas_objects: list[object] = []
+        self._separate_blocks: Reducer | None = None
+        self._frame_objects: list[object] = []
         self._replacements: dict[int, Call | None] = {}
         self._set_calls: dict[int, Call | None] = {}  # By the `id` of a set in `objects`.
         self.objects: dict[int, object] = {}  # By `id`, those of the last argument, except scalars.
@@ -100,9 +101,10 @@ class ArgumentPickler(CodePickler):
                 if not (reduction and is_array(item))
             }
         data, parts = self._pickle_parts(value)
-        pandas_objects, self._pandas_objects = self._pandas_objects, []
+        frame_objects, self._frame_objects = self._frame_objects, []
         arrays = parts and [array for part in parts for array in self.list_arrays(part)]
-        self.arrays = arrays and list(map(weakref.ref, _omit_lazy_copies(arrays, pandas_objects)))
+        copy_ids = set(map(id, list_lazy_copies(frame_objects))) if arrays and frame_objects else ()
+        self.arrays = arrays and [weakref.ref(item) for item in arrays if id(item) not in copy_ids]
         buffers = self._collect_buffers() if arrays and self.has_buffers else {}
         if arrays and self._storages:
             buffers |= {id(item): item for item in self._storages.values()}
@@ -112,14 +114,14 @@ class ArgumentPickler(CodePickler):
         from caravel.serialization.memory.array_memory import AliasTable
 
         array_overrides: Any = [item for item in overrides if is_array(item[0]) and item[1]]
-        self._aliases = AliasTable(arrays, pandas_objects, array_overrides, SharedValue, buffers)
+        self._aliases = AliasTable(arrays, frame_objects, array_overrides, SharedValue, buffers)
         try:
             return self._pickle_parts(value) if self._aliases else (data, parts)
         finally:
-            self._aliases, self._pandas_objects, self._storages = None, [], {}
+            self._aliases, self._frame_objects, self._storages = None, [], {}
 
     def _collect_buffers(self) -> dict[int, object]:
-        """Omit those of Arrow, for which an argument has guards."""
+        """Omit those of libraries, for which an argument has guards."""
         items = self.objects.items()
         return {key: item for key, item in items if type(item) in (bytearray, ArrayType)}
 
@@ -141,7 +143,8 @@ class ArgumentPickler(CodePickler):
         return False
 
     def is_frame(self, value: object) -> bool:
-        return _is_frame_type(type(value))  # type: ignore[arg-type]
+        cls: type = type(value)
+        return "frame" in describe_class(cls).traits
 
     def _has_aliases(self, part: object) -> bool:
         return bool(self._aliases) and self._aliases.has_aliases(part, self.list_arrays(part))
@@ -154,12 +157,13 @@ class ArgumentPickler(CodePickler):
             self._mapping_ids.add(key := id(gc.get_referents(value)[0]))
             if key in self._dict_owners:
                 return reduce_dict_view(value)[0], (Reduction(vars, (self._dict_owners[key],)),)
-        if is_torch_type(cls):
+        support = describe_class(cls)
+        if support.tensors:
             if self._aliases and (reduction := self._aliases.find_reduction(value)):
                 return reduction
-            self._tensor_reducer = self._tensor_reducer or ArgumentTensorReducer(
+            self._tensor_reducer = self._tensor_reducer or support.tensors.create_argument_reducer(
                 None if self._aliases or self._replacements else self._whole_keys,
-                HookFilter(ReferenceCollector).replace_hook,
+                ReferenceCollector,
             )
             if (reduction := self._tensor_reducer.reduce_value(value)) is not NotImplemented:
                 return reduction
@@ -171,10 +175,10 @@ class ArgumentPickler(CodePickler):
             and not self._aliases
         ):
             return self._reduce_inlined_array(value)
-        if has_inlined_parts and str(cls.__module__).startswith("pandas"):
-            self._pandas_objects.append(value)
-            self._block_separator = self._block_separator or BlockSeparator()
-            if (reduction := self._block_separator.reduce_object(value)) is not NotImplemented:
+        if has_inlined_parts and (frames := support.adapter.frames):
+            self._frame_objects.append(value)
+            self._separate_blocks = self._separate_blocks or frames.create_separator()
+            if (reduction := self._separate_blocks(value)) is not NotImplemented:
                 return reduction
             if reducer := find_stable_reducer(cls):
                 return reducer(value)
@@ -209,7 +213,7 @@ class ArgumentPickler(CodePickler):
 
     def _dump_argument(self, value: object) -> tuple[bytes, list[Any]]:
         self.objects, self.has_buffers, self._nans = {}, False, None
-        self._block_separator, self._pandas_objects = None, []
+        self._separate_blocks, self._frame_objects = None, []
         self.dump(value)
         result = b"".join(self._chunks), self._parts
         # `clear_memo` would keep, and each time wipe, the largest table so far.
@@ -283,7 +287,7 @@ class ArgumentPickler(CodePickler):
             if value_type is types.FunctionType:
                 is_by_value = value.__module__ == "__main__" or "<" in value.__qualname__
                 return is_by_value and (not _has_state(value) or bool(get_global_name(value)))
-            is_cells = self._pandas_objects and is_array(value) and value.dtype.hasobject
+            is_cells = self._frame_objects and is_array(value) and value.dtype.hasobject
             return _is_array_type(value_type) and not is_cells
         if len(value) < MIN_SHARED_COLLECTION_LENGTH:
             return False
@@ -301,20 +305,6 @@ class ArgumentPickler(CodePickler):
         except Exception:
             return None
         return pickler.arrays
-
-
-def _omit_lazy_copies(arrays: list[Any], pandas_objects: list[object]) -> list[Any]:
-    """pandas copies such a block before a write, so no other argument can see that write."""
-    if not (pandas_objects and uses_copy_on_write()):
-        return arrays
-    frames: list[Any] = [item for item in pandas_objects if "_mgr" in getattr(item, "__dict__", ())]
-    copy_ids = {
-        id(getattr(block.values, "_ndarray", block.values))
-        for frame in frames
-        for block in frame._mgr.blocks
-        if block.refs.has_reference()
-    }
-    return [item for item in arrays if id(item) not in copy_ids]
 
 
 def _has_state(function: types.FunctionType) -> bool:
@@ -345,14 +335,9 @@ class _PlainDataPickler(pickle.Pickler):
 
 @functools.lru_cache
 def _is_value_type(cls: type) -> bool:
-    return has_base_class(cls, _VALUE_BASE_CLASSES)
-
-
-@functools.lru_cache
-def _is_frame_type(cls: type) -> bool:
-    return has_base_class(cls, frozenset({("pandas", "NDFrame")}))
+    return has_base_class(cls, _VALUE_BASE_CLASSES) or has_trait(cls, "value")
 
 
 @functools.lru_cache
 def _is_array_type(cls: type) -> bool:
-    return has_base_class(cls, _ARRAY_BASE_CLASSES)
+    return has_base_class(cls, _ARRAY_BASE_CLASSES) or has_trait(cls, "frame")

@@ -7,6 +7,8 @@ import operator
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
+from caravel.serialization.adapters.registry import has_trait
+from caravel.serialization.memory.frames import get_frame_access
 from caravel.serialization.pickling.mutability import is_mutable
 from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.references import is_plain_user_class
@@ -16,7 +18,7 @@ Objects = dict[int, object]
 """Objects by their `id`."""
 
 _CONTAINER_TYPES = frozenset({dict, list, tuple, set, bytearray})
-_ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray"), ("pandas", "NDFrame")})
+_ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray")})
 
 
 def find_shared_objects(groups: Sequence[Objects]) -> Iterator[tuple[int, int, int]]:
@@ -53,22 +55,26 @@ def _is_container_type(cls: type) -> bool:
     return (
         cls in _CONTAINER_TYPES
         or issubclass(cls, tuple)
-        or has_base_class(cls, _ARRAY_BASE_CLASSES)
+        or _has_array_items(cls)
         or (is_plain_user_class(cls) or is_frozen_dataclass(cls))
     )
 
 
+def _has_array_items(cls: type) -> bool:
+    return has_base_class(cls, _ARRAY_BASE_CLASSES) or has_trait(cls, "frame")
+
+
 def _list_items(containers: list[Any]) -> list[Any]:
-    array_types = {
-        cls for cls in set(map(type, containers)) if has_base_class(cls, _ARRAY_BASE_CLASSES)
-    }
+    array_types = {cls for cls in set(map(type, containers)) if _has_array_items(cls)}
     if not array_types:
         return gc.get_referents(*containers)
     items = gc.get_referents(*(item for item in containers if type(item) not in array_types))
     for container in containers:
         if type(container) in array_types:
             arrays = (
-                [container] if is_array(container) else [x.values for x in container._mgr.blocks]
+                [container]
+                if is_array(container)
+                else get_frame_access(container).list_block_values(container)
             )
             for array in arrays:
                 if is_array(array) and array.dtype.kind == "O":
@@ -96,9 +102,11 @@ def _iterate_items(container: Any) -> Iterable[tuple[Any, Any]]:
         return (item for item in container.items() if type(item[0]) in (int, str))
     if type(container) in (list, tuple):
         return enumerate(container)
-    if not has_base_class(type(container), _ARRAY_BASE_CLASSES):
+    if not _has_array_items(type(container)):
         return ()
-    blocks = None if is_array(container) else (item.values for item in container._mgr.blocks)
+    blocks = (
+        None if is_array(container) else get_frame_access(container).list_block_values(container)
+    )
     return (
         ((block_index, index), item)
         for block_index, array in ([(None, container)] if blocks is None else enumerate(blocks))
@@ -109,7 +117,7 @@ def _iterate_items(container: Any) -> Iterable[tuple[Any, Any]]:
 
 @functools.lru_cache(1024)
 def _is_link_target(cls: type) -> bool:
-    return _is_container_type(cls) and not has_base_class(cls, _ARRAY_BASE_CLASSES)
+    return _is_container_type(cls) and not _has_array_items(cls)
 
 
 def find_container_paths(value: object) -> dict[int, tuple[Any, ...]]:

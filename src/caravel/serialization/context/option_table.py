@@ -9,9 +9,10 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from caravel.serialization.adapters.fsspec import parse_fsspec_variables
 from caravel.serialization.context.gdal_options import read_gdal_options, write_gdal_options
 from caravel.serialization.context.observed_environ import get_process_variables
-from caravel.serialization.context.option_credentials import add_credentials, parse_fsspec_variables
+from caravel.serialization.context.option_credentials import add_credentials
 from caravel.serialization.context.torch_options import read_torch_options, write_torch_options
 
 Options = dict[str, Any]

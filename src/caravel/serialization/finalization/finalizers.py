@@ -16,6 +16,7 @@ from typing import Any, NoReturn, TypeVar
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.stored_names import keep_stored_names
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.finalization import deletion_guard
@@ -27,19 +28,10 @@ from caravel.serialization.user_classes.classes import get_package_name
 _T = TypeVar("_T")
 
 _DECLARATION_NAME = "__caravel_copyable__"
-# By package and class name. Their `__del__` only warns, closes a progress bar or stops a pool.
-_COPYABLE_CLASS_NAMES = frozenset(
-    {("fsspec", "TqdmCallback"), ("opt_einsum", "RandomOptimizer")}
-    | {("pyparsing", "Forward"), ("tqdm", "tqdm")}
-)
-# Likewise, a test of an instance's attributes. If it passes, `__del__` writes and deletes nothing.
+# By package and class name, whether `__del__` writes and deletes nothing, given the attributes.
 _COPY_CONDITIONS: dict[tuple[str, str], Callable[[dict[str, Any]], bool]] = {
-    ("matplotlib", "Animation"): lambda _: True,
-    ("matplotlib", "TimerBase"): lambda _: True,
-    ("scipy", "netcdf_file"): lambda attributes: attributes.get("mode") == "r",
     ("subprocess", "Popen"): lambda attributes: attributes.get("returncode") is not None,
     ("wave", "Wave_read"): lambda _: True,
-    ("xarray", "flush_only_netcdf_file"): lambda attributes: attributes.get("mode") == "r",
     ("zipfile", "ZipFile"): lambda attributes: attributes.get("mode") == "r",
 }
 _TEMPORARY_FILE_CLOSER = vars(tempfile)["_TemporaryFileCloser"]
@@ -56,7 +48,7 @@ def _is_copyable(cls: type) -> bool:
         if _DECLARATION_NAME in vars(base):
             return vars(base)[_DECLARATION_NAME] is True
         if "__del__" in vars(base):
-            return (get_package_name(base), base.__name__) in _COPYABLE_CLASS_NAMES
+            return get_adapter(base.__module__).copy_conditions.get(base.__name__, False) is None
     return False
 
 
@@ -73,6 +65,7 @@ def require_copyable(value: object) -> None:
 def _meets_copy_condition(value: object) -> bool:
     base = next(base for base in type(value).__mro__ if "__del__" in vars(base))
     condition = _COPY_CONDITIONS.get((get_package_name(base), base.__name__))
+    condition = condition or get_adapter(base.__module__).copy_conditions.get(base.__name__)
     return condition is not None and condition(vars(value))
 
 

@@ -3,7 +3,6 @@
 Imported only by processes that have loaded NumPy. Stored pickles call its public builders by name.
 """
 
-import gc
 import operator
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
@@ -28,7 +27,7 @@ from caravel.serialization.memory.buffer_views import (
     reduce_buffer_view,
     reduce_buffers,
 )
-from caravel.serialization.pandas_blocks import uses_copy_on_write
+from caravel.serialization.memory.frames import list_inner_arrays, list_unprotected_blocks
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.buffers import (
     MapContent,
@@ -93,7 +92,7 @@ class AliasTable:
     def __init__(
         self,
         arrays: Iterable[Array],
-        pandas_objects: Collection[object] = (),
+        frame_objects: Collection[object] = (),
         overrides: Collection[Override] = (),
         wrap_array: Callable[[Array], object] = operator.methodcaller("view"),
         buffers: Mapping[int, object] | None = None,
@@ -109,8 +108,8 @@ class AliasTable:
         self._independent_ids: set[int] = set()
         arrays = self._link_buffers(buffers) if buffers else self._arrays
         if groups := list(find_overlapping_groups(arrays)):
-            self._independent_ids = set(map(id, list_pandas_arrays(pandas_objects)))
-            self._independent_ids -= set(map(id, list_unprotected_blocks(pandas_objects)))
+            self._independent_ids = set(map(id, list_inner_arrays(frame_objects)))
+            self._independent_ids -= set(map(id, list_unprotected_blocks(frame_objects)))
         for group in groups:
             members = [item for item in group if id(item) not in self._independent_ids]
             wrapped_arrays = [item for item in group if id(item) in self._independent_ids]
@@ -223,40 +222,6 @@ def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
 def _get_layout(array: Array) -> object:
     address, is_read_only = array.__array_interface__["data"]
     return type(array), address, is_read_only, array.dtype, array.shape, array.strides
-
-
-def list_blocks(frame: Any) -> list[tuple[int, Array]]:
-    """Return the NumPy arrays that hold the data of a pandas object, with their indices."""
-    arrays = (getattr(block.values, "_ndarray", block.values) for block in frame._mgr.blocks)
-    return [(index, item) for index, item in enumerate(arrays) if isinstance(item, np.ndarray)]
-
-
-def list_unprotected_blocks(pandas_objects: Iterable[Any]) -> list[Array]:
-    """Return the arrays of frames to which pandas writes in place, whoever else sees them."""
-    frames = [item for item in pandas_objects if "_mgr" in getattr(item, "__dict__", ())]
-    if not (frames and uses_copy_on_write()):
-        return []
-    return [
-        block.values
-        for frame in frames
-        for block in frame._mgr.blocks
-        if type(block.values) is np.ndarray
-        and not (block.values.dtype.hasobject or block.refs.has_reference())
-    ]
-
-
-def list_pandas_arrays(pandas_objects: Iterable[object]) -> list[Array]:
-    """pandas copies shared memory before a write, and its pickles omit who shares it."""
-    arrays, visited_ids, pending = [], set(), list(pandas_objects)
-    for value in pending:
-        if isinstance(value, np.ndarray):
-            arrays.append(value)
-        elif id(value) not in visited_ids and (
-            type(value) in (dict, list, tuple) or str(type(value).__module__).startswith("pandas")
-        ):
-            visited_ids.add(id(value))
-            pending += gc.get_referents(value)
-    return arrays
 
 
 keep_stored_names(__name__)

@@ -5,20 +5,18 @@ Imported only by processes that have loaded NumPy. Stored pickles call its build
 
 import array
 import bisect
-import importlib
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 
 from caravel.protocol.stored_names import keep_stored_names
+from caravel.serialization.adapters.interface import BufferKey
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.memory.array_overlaps import Array, get_bounds
-from caravel.serialization.task_state.buffers import find_memory_owner, is_arrow_type
+from caravel.serialization.task_state.buffers import find_memory_owner
 
 _OWNER_TYPES = bytearray, array.array
-
-BufferKey = tuple[Callable[[Array, int, int], Any], int, int]
-"""The function that builds a buffer on an array, and that buffer's address and size."""
 
 
 def find_buffer_owner(view: Any) -> Any:
@@ -41,15 +39,9 @@ def build_buffer_view(
     return view
 
 
-def describe_buffer(value: Any) -> BufferKey | None:
-    """Return None unless `value` is an Arrow buffer, or a tensor's storage that NumPy may share."""
-    cls: type = type(value)
-    if cls.__name__ == "Buffer" and is_arrow_type(cls):
-        return build_arrow_buffer, value.address, value.size
-    is_storage = (cls.__module__, cls.__name__) == ("torch.storage", "UntypedStorage")
-    if is_storage and value.device.type == "cpu" and not value.resizable():
-        return build_tensor_storage, value.data_ptr(), value.nbytes()
-    return None
+def describe_buffer(value: object) -> BufferKey | None:
+    """Return None unless `value` is a library's buffer or storage that NumPy may share."""
+    return get_adapter(type(value).__module__).describe_buffer(value)
 
 
 def reduce_buffers(
@@ -73,19 +65,6 @@ def find_inner_storages(storages: list[Any], arrays: list[Any]) -> list[Any]:
     bases = [item for item in arrays if type(item) is np.ndarray and item.flags.forc]
     reductions = reduce_buffers((key for key, _ in keys), bases)
     return [item for key, item in keys if key in reductions]
-
-
-def build_arrow_buffer(base: Array, offset: int, size: int) -> Any:
-    data = base.ravel("K").view(np.uint8)[offset : offset + size]
-    return importlib.import_module("pyarrow").py_buffer(data)
-
-
-def build_tensor_storage(base: Array, offset: int, size: int) -> Any:
-    """Return a typed storage, as `load_storage` does. PyTorch has no read-only one."""
-    data = base.ravel("K").view(np.uint8)[offset : offset + size]
-    torch = importlib.import_module("torch")
-    storage = torch.from_numpy(data if data.flags.writeable else data.copy()).untyped_storage()
-    return torch.TypedStorage(wrap_storage=storage, dtype=torch.uint8, _internal=True)
 
 
 keep_stored_names(__name__)

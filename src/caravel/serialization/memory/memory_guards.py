@@ -9,9 +9,11 @@ from typing import Any
 import numpy as np
 
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.memory.array_memory import Array, get_bounds, list_blocks, may_overlap
+from caravel.serialization.adapters.registry import get_adapter, has_trait
+from caravel.serialization.memory.array_memory import Array, get_bounds, may_overlap
+from caravel.serialization.memory.frames import list_blocks
 from caravel.serialization.shared_state import shared_state
-from caravel.serialization.task_state.buffers import is_array, is_arrow_type
+from caravel.serialization.task_state.buffers import is_array, is_library_buffer_type
 from caravel.serialization.task_state.live_state import active
 
 Region = tuple[Any, int]
@@ -19,16 +21,15 @@ Region = tuple[Any, int]
 
 
 def list_views(value: Any) -> list[Array]:
-    """Return arrays on the memory of an array, a pandas object or a value of `is_buffer_type`."""
+    """Return arrays on the memory of an array, a frame or a value of `is_buffer_type`."""
     if is_array(value):
         return [np.asarray(value)]
-    if hasattr(value, "_mgr"):  # One for each column, so that a task may change the others.
+    if has_trait(
+        type(value), "frame"
+    ):  # One for each column, so that a task may change the others.
         return [column for _, block in list_blocks(value) for column in np.atleast_2d(block)]
-    if hasattr(value, "buffers"):
-        parts = filter(None, value.buffers())
-    elif (parts := getattr(value, "chunks", getattr(value, "columns", None))) is None:  # type: ignore[assignment]
-        return [np.frombuffer(value, np.uint8)]
-    return [view for part in parts for view in list_views(part)]
+    buffers = get_adapter(type(value).__module__).list_buffers(value)
+    return [np.frombuffer(item, np.uint8) for item in buffers]
 
 
 def get_view(value: object, index: int) -> Array:
@@ -36,7 +37,7 @@ def get_view(value: object, index: int) -> Array:
 
 
 def is_writable(value: object, index: int) -> bool:
-    return not is_arrow_type(type(value)) and get_view(value, index).flags.writeable
+    return not is_library_buffer_type(type(value)) and get_view(value, index).flags.writeable
 
 
 class RegionTable:

@@ -19,8 +19,8 @@ from typing import Any, NamedTuple
 
 import xxhash
 
-from caravel.serialization.library_objects import find_stable_reducer
-from caravel.serialization.pandas_blocks import BlockSeparator
+from caravel.serialization.adapters.interface import Reducer, StorageReducer, TensorAccess
+from caravel.serialization.adapters.registry import ClassSupport, describe_class
 from caravel.serialization.pickling.columns import (
     MARSHAL_VERSION,
     MIN_COLUMN_LENGTH,
@@ -36,12 +36,12 @@ from caravel.serialization.pickling.nan_objects import NanTable, has_nan
 from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences
 from caravel.serialization.pickling.set_layout import SetReducer
 from caravel.serialization.pickling.set_order import SetSorter, sort_large_set
+from caravel.serialization.pickling.stable_reducers import find_stable_reducer
 from caravel.serialization.randomness.generators import SHARED_GENERATOR_KEY, reduce_generator
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.buffers import is_buffer_type
 from caravel.serialization.task_state.sentinels import loaded_sentinels
 from caravel.serialization.task_state.state_reducers import collect_attributes
-from caravel.serialization.tensors import HookFilter, TensorReducer, is_torch_type
 from caravel.serialization.user_classes.classes import (
     TASK_TOKEN_SUFFIX,
     get_copied_class_token,
@@ -202,6 +202,8 @@ class ValuePickler(CanonicalPickler):
     """Also stores large collections as columns, and stabilizes the objects of some libraries."""
 
     aliases: Any = None  # The result of `find_aliases` after an earlier pickle of the same value.
+    _separate_blocks: Reducer | None = None
+    _tensor_reducer: StorageReducer | None = None
 
     def __init__(self, references: CodeReferences | None, flattens_mutable_items: bool) -> None:
         super().__init__(references)
@@ -214,24 +216,21 @@ class ValuePickler(CanonicalPickler):
         self._viewed_dict_ids: set[int] = set()
         self._unused_tokens: dict[str, Iterator[str]] = {}
         self.arrays: list[Any] = []  # Those that it has pickled.
-        self.pandas_objects: list[object] = []
+        self.frame_objects: list[object] = []  # Those of the libraries of dataframes.
         self.object_types: set[type] = set()  # Of the objects that have a reduction.
         self.definitions: list[object] = []  # The classes and functions among them.
-        self._block_separator = BlockSeparator()
         self._set_reducer = SetReducer()
 
-    @functools.cached_property
-    def _tensor_reducer(self) -> TensorReducer:
-        return self._create_tensor_reducer(self.aliases.storage_keys if self.aliases else ())
-
-    def _create_tensor_reducer(self, shared_keys: Collection[int]) -> TensorReducer:
-        return TensorReducer(shared_keys, HookFilter(lambda: None).replace_hook)
+    def _create_tensor_reducer(
+        self, tensors: TensorAccess, shared_keys: Collection[int]
+    ) -> StorageReducer:
+        return tensors.create_reducer(shared_keys, lambda: None)
 
     def find_aliases(self) -> "_Aliases | None":
         """Return the shared memory, if the value must be pickled again with it."""
         if self.aliases:
             return None
-        table, tensor_reducer = None, vars(self).get("_tensor_reducer")
+        table, tensor_reducer = None, self._tensor_reducer
         # A function's state and an argument's part have guards for their buffers instead.
         buffers = self.buffer_objects if self.references is None or self.linker else {}
         storages = tensor_reducer.collect_fixed_storages() if tensor_reducer else {}
@@ -239,7 +238,7 @@ class ValuePickler(CanonicalPickler):
         if len(self.arrays) > 1 or (self.arrays and buffers):
             from caravel.serialization.memory.array_memory import AliasTable
 
-            table = AliasTable(self.arrays, self.pandas_objects, buffers=buffers) or None
+            table = AliasTable(self.arrays, self.frame_objects, buffers=buffers) or None
         keys = frozenset(tensor_reducer.list_overlapping_keys() if tensor_reducer else ())
         keys |= {key for key, item in storages.items() if table and table.find_reduction(item)}
         dict_ids = self._viewed_dict_ids & self._encoder.pickled_ids
@@ -279,32 +278,32 @@ class ValuePickler(CanonicalPickler):
             self.arrays.append(value)
             reduction = self.aliases and self.aliases.find_reduction(value)
             return reduction or super().reducer_override(value)
-        if self.aliases and (
-            id(value) in self.buffer_objects or value_type.__name__ == "UntypedStorage"
-        ):
+        support = describe_class(value_type)
+        if self.aliases and (id(value) in self.buffer_objects or "raw_storage" in support.traits):
             if reduction := self.aliases.find_reduction(value):
                 return reduction
         elif (reduction := self._reduce_class_constant(value)) is not NotImplemented:
             return reduction
-        if str(value_type.__module__).startswith("pandas"):
-            self.pandas_objects.append(value)
-            if (reduction := self._reduce_pandas_object(value)) is not NotImplemented:
-                return reduction
-        elif id(value) in shared_state.generators:
+        if id(value) in shared_state.generators:
             return reduce_generator(value, SHARED_GENERATOR_KEY)
-        if (reduction := self._reduce_library_object(value)) is not NotImplemented:
+        if support.adapter.frames:
+            self.frame_objects.append(value)
+        if (reduction := self._reduce_library_object(value, support)) is not NotImplemented:
             return reduction
         return super().reducer_override(value)
 
-    def _reduce_library_object(self, value: Any) -> Any:
-        cls: type = type(value)
-        reducer = (
-            self._tensor_reducer.reduce_value if is_torch_type(cls) else find_stable_reducer(cls)
-        )
+    def _reduce_library_object(self, value: Any, support: ClassSupport) -> Any:
+        if frames := support.adapter.frames:
+            self._separate_blocks = self._separate_blocks or frames.create_separator()
+            if (reduction := self._separate_blocks(value)) is not NotImplemented:
+                return reduction
+        if support.tensors:
+            if self._tensor_reducer is None:
+                shared_keys = self.aliases.storage_keys if self.aliases else ()
+                self._tensor_reducer = self._create_tensor_reducer(support.tensors, shared_keys)
+            return self._tensor_reducer.reduce_value(value)
+        reducer = find_stable_reducer(type(value))  # type: ignore[arg-type]
         return NotImplemented if reducer is None else reducer(value)
-
-    def _reduce_pandas_object(self, value: Any) -> Any:
-        return self._block_separator.reduce_object(value)
 
     def has_pickled_dict(self, mapping: object) -> bool:
         if id(mapping) in self._encoder.pickled_ids:

@@ -4,6 +4,7 @@ import enum
 import functools
 import types
 
+from caravel.serialization.adapters.registry import has_trait
 from caravel.serialization.pickling.reducers import get_global_name
 from caravel.serialization.task_state.snapshot import is_skipped_type
 from caravel.serialization.user_classes.classes import has_base_class, is_frozen_dataclass
@@ -11,10 +12,6 @@ from caravel.serialization.user_classes.classes import has_base_class, is_frozen
 _IMMUTABLE_BASE_CLASSES = (
     *(tuple, frozenset, slice, enum.Enum, types.ModuleType),
     *(types.FunctionType, types.BuiltinFunctionType, types.MethodType),
-)
-_IMMUTABLE_LIBRARY_CLASSES = frozenset(
-    {("affine", "Affine"), ("fractions", "Fraction"), ("pandas", "NAType")}
-    | {("torch", name) for name in ("device", "dtype", "layout", "memory_format", "qscheme")}
 )
 
 
@@ -30,5 +27,6 @@ def _is_mutable_type(cls: type) -> bool:
         is_frozen_dataclass(cls)
         or is_skipped_type(cls)
         or issubclass(cls, _IMMUTABLE_BASE_CLASSES)
-        or has_base_class(cls, _IMMUTABLE_LIBRARY_CLASSES)
+        or has_base_class(cls, frozenset({("fractions", "Fraction")}))
+        or has_trait(cls, "immutable")
     )

@@ -11,7 +11,6 @@ from typing import Any, Protocol
 import cloudpickle
 
 from caravel.protocol.errors import GraphError, SerializationError
-from caravel.serialization.context.option_credentials import reduce_file_system
 from caravel.serialization.finalization.finalizers import guard_finalizers
 from caravel.serialization.modules.locations import SCRIPT_NAMES, ModuleKind, get_module_kind
 from caravel.serialization.modules.setup_registry import setups
@@ -23,13 +22,11 @@ from caravel.serialization.pickling.instances import reduce_without_hooks
 from caravel.serialization.pickling.lazy_calls import LAZY_CALL_TYPES, reduce_lazy_calls
 from caravel.serialization.pickling.optional_attributes import cache_pickle_results
 from caravel.serialization.pickling.reducers import (
-    OUTPUT_REDUCERS_BY_TYPE_NAME,
-    REDUCERS,
-    REDUCERS_BY_TYPE_NAME,
     SINGLE_DISPATCH_CODE,
     extend_enum_reduction,
     get_global_name,
     is_installed,
+    list_reducers,
     reduce_single_dispatch,
 )
 from caravel.serialization.task_state.sentinels import loaded_sentinels, reduce_loaded_sentinel
@@ -104,14 +101,11 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         # cloudpickle would silently replace a readable file with a copy of its text.
         if type(value) is io.TextIOWrapper and value not in (sys.stdout, sys.stderr):
             raise TypeError(f"cannot pickle the file object {value!r}")
-        by_name = OUTPUT_REDUCERS_BY_TYPE_NAME if references is None else REDUCERS_BY_TYPE_NAME
-        reducer = REDUCERS.get(type(value)) or by_name.get(type(value).__name__)
-        if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
-            return reduction
-        if type(value) is not types.FunctionType:
-            is_file_system = type(type(value)).__module__ == "fsspec.spec"
-            if is_file_system and (reduction := reduce_file_system(value)) is not NotImplemented:
+        cls: type = type(value)
+        for reducer in list_reducers(cls, references is None):
+            if (reduction := reducer(value)) is not NotImplemented:
                 return reduction
+        if type(value) is not types.FunctionType:
             if type(value) in PARTIAL_VIEW_TYPES:
                 return reduce_partial_view(value, self.has_pickled_dict)
             is_output = references is None or self.linker is not None

@@ -14,8 +14,10 @@ from typing import Any
 
 import cloudpickle
 
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.geometry_objects import GEOMETRY_REDUCERS
+from caravel.serialization.adapters.interface import Reducer
+from caravel.serialization.adapters.registry import describe_class, get_adapter
 from caravel.serialization.modules.locations import (
     SCRIPT_NAMES,
     USER_KINDS,
@@ -26,17 +28,15 @@ from caravel.serialization.pickling.annotations import ANNOTATION_REDUCERS
 from caravel.serialization.pickling.container_views import CONTAINER_REDUCERS
 from caravel.serialization.pickling.foreign_code import create_refusing_code, foreign_version
 from caravel.serialization.pickling.native_callables import NATIVE_CALLABLE_REDUCERS
-from caravel.serialization.storage_objects import STORAGE_REDUCERS, reduce_file_manager_without_id
 from caravel.serialization.user_classes.classes import find_library_metaclass
 from caravel.serialization.user_classes.enum_classes import create_enum, list_member_rows
 
 # By type name, the objects of which each process has its own. `from random import random` and
 # `scipy.stats.norm` hold a global generator, and every copy of it would draw the same numbers.
 _PROCESS_SINGLETONS = {
-    "Random": ("random", "random.__self__"),
-    "RandomState": ("numpy.random", "rand.__self__"),
-    "Generator": ("torch", "default_generator"),
-    "_MISSING_TYPE": ("dataclasses", "MISSING"),
+    "Random": "random:random.__self__",
+    "RandomState": "numpy.random:rand.__self__",
+    "_MISSING_TYPE": "dataclasses:MISSING",
 }
 _DISPATCH_NAMES = "register", "dispatch", "registry", "_clear_cache"
 # Creates each `functools.cache` function that is loaded, from its function and parameters.
@@ -46,24 +46,33 @@ _MAX_WRAPPER_DEPTH = 8
 assigned_wrappers = weakref.WeakSet[Any]()
 
 
-def _reduce_process_singleton(value: object) -> Any:
-    """Reduce one of `_PROCESS_SINGLETONS` to its name. Other instances are copied as usual."""
-    module_name, attribute_path = _PROCESS_SINGLETONS[type(value).__name__]
+def _find_singleton_name(cls: type) -> str | None:
+    adapter = get_adapter(cls.__module__)
+    return _PROCESS_SINGLETONS.get(cls.__name__) or adapter.singletons.get(cls.__name__)
+
+
+def reduce_process_singleton(value: object) -> Any:
+    """Reduce the process's own instance to its name. Other instances are copied as usual."""
+    if (name := _find_singleton_name(type(value))) is None:
+        return NotImplemented
+    module_name, _, attribute_path = name.partition(":")
     module = sys.modules.get(module_name)
     if module is None or operator.attrgetter(attribute_path)(module) is not value:
         return NotImplemented
-    return pkgutil.resolve_name, (f"{module_name}:{attribute_path}",)
+    return pkgutil.resolve_name, (name,)
+
+
+def is_process_singleton(value: object) -> bool:
+    cls: type = type(value)
+    return reduce_process_singleton in list_reducers(cls, False) and (
+        reduce_process_singleton(value) is not NotImplemented
+    )
 
 
 def _reduce_bytes_environ(value: object) -> Any:
     """A copy would have every variable of this process, also the private ones."""
     is_own = value is getattr(os, "environb", None)  # Windows has none.
     return (pkgutil.resolve_name, ("os:environb",)) if is_own else NotImplemented
-
-
-def is_process_singleton(value: object) -> bool:
-    is_candidate = type(value).__name__ in _PROCESS_SINGLETONS
-    return is_candidate and _reduce_process_singleton(value) is not NotImplemented
 
 
 def extend_enum_reduction(cls: type[enum.Enum], reduction: tuple[Any, ...]) -> tuple[Any, ...]:
@@ -227,7 +236,7 @@ def _reduce_cached_property(descriptor: Any) -> tuple[Any, ...]:
 
 SINGLE_DISPATCH_CODE: types.CodeType = functools.singledispatch(abs).__code__  # type: ignore[attr-defined]
 CACHED_FUNCTION_TYPE: type = type(functools.cache(abs))
-REDUCERS: dict[type, Callable[[Any], Any]] = {
+_REDUCERS: dict[type, Callable[[Any], Any]] = {
     **CONTAINER_REDUCERS,
     types.CellType: reduce_cell,
     types.CodeType: _reduce_code,
@@ -236,21 +245,23 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
     # From Python 3.14 on, its `__new__` requires the function.
     functools.partialmethod: lambda value: (functools.partialmethod, (value.func,), vars(value)),
 }
-# For the types of packages that may not be imported.
-REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
-    **dict.fromkeys(_PROCESS_SINGLETONS, _reduce_process_singleton),
-    **GEOMETRY_REDUCERS,
+# For the types of modules that may not be imported.
+_REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
     **NATIVE_CALLABLE_REDUCERS,
-    **STORAGE_REDUCERS,
     **ANNOTATION_REDUCERS,
     **dict.fromkeys(["_Environ", "_ObservedBytesEnviron"], _reduce_bytes_environ),
 }
-# Arguments keep the ID, with which the tasks of an executor share one open file.
-OUTPUT_REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
-    **REDUCERS_BY_TYPE_NAME,
-    "CachingFileManager": reduce_file_manager_without_id,
-    "URIManager": reduce_file_manager_without_id,
-}
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def list_reducers(cls: Any, is_output: bool) -> tuple[Reducer, ...]:
+    """Return those that every pickler tries for an instance of `cls`, in their order."""
+    support = describe_class(cls)
+    reducer = _REDUCERS.get(cls) or _REDUCERS_BY_TYPE_NAME.get(cls.__name__)
+    if reducer is None and _find_singleton_name(cls):
+        reducer = reduce_process_singleton
+    library_reducers = support.output_reducers if is_output else support.reducers
+    return (reducer, *library_reducers) if reducer else library_reducers
 
 
 keep_stored_names(__name__)

@@ -17,6 +17,7 @@ from typing import Any
 
 from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
 from caravel.protocol.stored_names import keep_stored_names
+from caravel.serialization.adapters.registry import has_trait
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.modules.setup_registry import get_members
 from caravel.serialization.pickling.reducers import is_process_singleton
@@ -34,7 +35,6 @@ _BASE_CLASSES = frozenset(
         ("random", "Random"),
         *(("numpy", name) for name in ("Generator", "BitGenerator", "RandomState")),
         ("numpy", "SeedSequence"),
-        ("torch", "Generator"),
     }
 )
 _HOLDER_TYPES = dict, list, tuple, types.SimpleNamespace, collections.deque, functools.partial
@@ -70,7 +70,7 @@ def is_generator(value: object) -> bool:
 
 @functools.lru_cache
 def is_generator_type(cls: type) -> bool:
-    return has_base_class(cls, _BASE_CLASSES)
+    return has_base_class(cls, _BASE_CLASSES) or has_trait(cls, "generator")
 
 
 def compute_generator_key(generator: object, holder_name: str) -> int:

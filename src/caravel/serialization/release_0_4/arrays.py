@@ -1,7 +1,6 @@
 """NumPy reductions. Imported only by processes that have loaded NumPy."""
 
 import functools
-import gc
 import itertools
 import operator
 from collections.abc import Callable, Iterable, Iterator
@@ -19,6 +18,7 @@ from caravel.serialization.memory.array_memory import (
     may_overlap,
 )
 from caravel.serialization.memory.arrays import build_array, build_masked_array, build_scalar
+from caravel.serialization.memory.frames import list_inner_arrays
 from caravel.serialization.task_state.buffers import group_by_owner
 
 _X87_MANTISSA_BITS = 63
@@ -100,12 +100,12 @@ class AliasTable:
     It identifies an array by its layout, since a reducer may create a new view at each call.
     """
 
-    def __init__(self, arrays: Iterable[Array], pandas_objects: Iterable[object]) -> None:
+    def __init__(self, arrays: Iterable[Array], frame_objects: Iterable[object]) -> None:
         self._reductions: dict[object, tuple[Any, ...]] = {}
         self._arrays = list(arrays)  # Keeps their addresses in use.
         self._independent_ids: set[int] = set()
         if groups := list(find_overlapping_groups(self._arrays)):
-            self._independent_ids = set(map(id, list_pandas_arrays(pandas_objects)))
+            self._independent_ids = set(map(id, list_inner_arrays(frame_objects)))
         for group in groups:
             members = [item for item in group if id(item) not in self._independent_ids]
             wrapped_arrays = [item for item in group if id(item) in self._independent_ids]
@@ -185,17 +185,3 @@ def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
 def _get_layout(array: Array) -> object:
     address, is_read_only = array.__array_interface__["data"]
     return type(array), address, is_read_only, array.dtype, array.shape, array.strides
-
-
-def list_pandas_arrays(pandas_objects: Iterable[object]) -> list[Array]:
-    """pandas copies shared memory before a write, and its pickles omit who shares it."""
-    arrays, visited_ids, pending = [], set(), list(pandas_objects)
-    for value in pending:
-        if isinstance(value, np.ndarray):
-            arrays.append(value)
-        elif id(value) not in visited_ids and (
-            type(value) in (dict, list, tuple) or str(type(value).__module__).startswith("pandas")
-        ):
-            visited_ids.add(id(value))
-            pending += gc.get_referents(value)
-    return arrays

@@ -13,6 +13,7 @@ from typing import Any
 
 import xxhash
 
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.pickling import canonical
 from caravel.serialization.pickling.columns import (
     MARSHAL_VERSION,
@@ -22,13 +23,13 @@ from caravel.serialization.pickling.columns import (
     load_dict_items,
 )
 from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
+from caravel.serialization.pickling.stable_reducers import find_stable_reducer
 from caravel.serialization.randomness.generators import SHARED_GENERATOR_KEY, _create_generator
 from caravel.serialization.release_0_4.columns import (
     MIN_COLUMN_LENGTH,
     MIN_OUT_OF_BAND_SIZE,
     ColumnEncoder,
 )
-from caravel.serialization.release_0_4.library_objects import find_stable_reducer
 from caravel.serialization.release_0_4.pickler import CodePickler
 from caravel.serialization.release_0_4.set_order import SetSorter, sort_large_set
 from caravel.serialization.shared_state import shared_state
@@ -179,13 +180,13 @@ class ValuePickler(CanonicalPickler):
         self._class_tokens: dict[type, str] = {}
         self._unused_tokens: dict[str, Iterator[str]] = {}
         self.arrays: list[Any] = []  # Those that it has pickled.
-        self.pandas_objects: list[object] = []
+        self.frame_objects: list[object] = []
 
     def find_aliases(self) -> Any:
         """Return an `AliasTable` if the value must be pickled again with it."""
         if len(self.arrays) < 2 or self.aliases or not self.marks_shared_state:
             return None
-        return _import_arrays().AliasTable(self.arrays, self.pandas_objects) or None
+        return _import_arrays().AliasTable(self.arrays, self.frame_objects) or None
 
     def persistent_id(self, value: Any) -> object:
         value_type = type(value)
@@ -211,11 +212,11 @@ class ValuePickler(CanonicalPickler):
             self.arrays.append(value)
             reduction = self.aliases and self.aliases.find_reduction(value)
             return reduction or super().reducer_override(value)
-        if str(value_type.__module__).startswith("pandas"):
-            self.pandas_objects.append(value)
+        if get_adapter(value_type.__module__).frames:
+            self.frame_objects.append(value)
         elif id(value) in shared_state.generators and self.marks_shared_state:
             return reduce_generator(value, SHARED_GENERATOR_KEY)
-        reducer = find_stable_reducer(value_type)
+        reducer = find_stable_reducer(value_type, is_release_0_4=True)
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         return super().reducer_override(value)

@@ -12,6 +12,8 @@ from typing import Any
 
 import cloudpickle
 
+from caravel.serialization.adapters.interface import Reducer
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.modules.locations import SCRIPT_NAMES
 from caravel.serialization.pickling.annotations import (
     create_type_alias,
@@ -27,7 +29,6 @@ from caravel.serialization.pickling.reducers import (
     _register_types,
     _set_enum_state,
 )
-from caravel.serialization.release_0_4.library_objects import STORAGE_REDUCERS
 from caravel.serialization.task_state.sentinels import loaded_sentinels, reduce_loaded_sentinel
 from caravel.serialization.user_classes.classes import (
     HEAP_TYPE_FLAG,
@@ -62,7 +63,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduce_loaded_sentinel(value)
         if issubclass(type(value), type):
             return self._reduce_class(value)
-        reducer = _REDUCERS.get(type(value)) or REDUCERS_BY_TYPE_NAME.get(type(value).__name__)
+        reducer = _REDUCERS.get(type(value)) or find_named_reducer(type(value))
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         is_function = type(value) is types.FunctionType
@@ -199,9 +200,13 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = {
     functools.cached_property: _reduce_cached_property,
 }
 # For the types of packages that may not be imported.
-REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
+_REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
     **dict.fromkeys(_PROCESS_SINGLETONS, _reduce_process_singleton),
-    **STORAGE_REDUCERS,
     "ForwardRef": _reduce_forward_reference,
     "TypeAliasType": _reduce_type_alias,
 }
+
+
+def find_named_reducer(cls: type) -> Reducer | None:
+    adapter = get_adapter(cls.__module__)
+    return _REDUCERS_BY_TYPE_NAME.get(cls.__name__) or adapter.reducers_0_4.get(cls.__name__)

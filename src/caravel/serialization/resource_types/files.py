@@ -9,10 +9,8 @@ import os
 from collections.abc import Callable
 from typing import Any
 
-from caravel.serialization.open_datasets import (
+from caravel.serialization.adapters.open_datasets import (
     DatasetFile,
-    FileIdentity,
-    describe_missing_file,
     find_dataset_file,
     has_local_file,
 )
@@ -23,6 +21,7 @@ from caravel.serialization.resource_types.base import (
     defer_import,
     require_state,
 )
+from caravel.serialization.resource_types.file_identity import FileIdentity, describe_missing_file
 
 _MAX_COPIED_MAP_SIZE = 256 * 2**20
 _GRID_OPTIONS: tuple[Settings, ...] = (

@@ -4,8 +4,8 @@ import importlib
 from collections.abc import Callable
 from typing import Any
 
+from caravel.serialization.adapters.torch_tensors import refuse_gradient
 from caravel.serialization.restricted.placeholders import refuse_value
-from caravel.serialization.tensors import refuse_gradient
 
 torch = importlib.import_module("torch")
 _TENSOR_TYPES = torch.Tensor, torch.nn.Parameter

@@ -16,6 +16,7 @@ import numpy as np
 import xxhash
 
 from caravel.protocol.limits import KIB, MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.adapters.registry import list_base_adapters
 from caravel.serialization.memory.array_memory import Array
 from caravel.serialization.memory.arrays import list_axes_in_memory_order
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
@@ -31,8 +32,6 @@ from caravel.serialization.user_classes.classes import get_copied_class_token, g
 
 _CHUNK_SIZE = 256 * KIB  # It stays in the CPU's cache between its masking and its hashing.
 _MAX_VISITED_OBJECT_COUNT = 200_000
-# Their fitted objects hold uninitialized workspaces, timings, and sums in the order of threads.
-_MODEL_PACKAGE_NAMES = frozenset({"scipy", "sklearn", "statsmodels"})
 # A smaller array inside a library's object may be a cache, such as the table of a colormap.
 _MIN_LIBRARY_ARRAY_SIZE = 256 * KIB
 _SKIPPED_TYPES = type, types.ModuleType, str, int, float, bytes, types.NoneType
@@ -147,7 +146,7 @@ def _get_min_array_size(cls: type) -> int | None:
     """Return the size from which the arrays inside an instance are recomputed, or else None."""
     if has_stable_instances(cls) or get_package_name(cls) in sys.stdlib_module_names:
         return 0
-    if not _MODEL_PACKAGE_NAMES.isdisjoint(map(get_package_name, cls.__mro__)):
+    if any(adapter.has_unstable_arrays for adapter, _ in list_base_adapters(cls)):
         return None
     is_user_class = get_module_kind(cls.__module__) in USER_KINDS or get_copied_class_token(cls)
     return 0 if is_user_class else _MIN_LIBRARY_ARRAY_SIZE

@@ -12,6 +12,7 @@ from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT, MIB
 from caravel.protocol.output_forms import MAX_TYPE_NAME_LENGTH
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.modules.locations import SCRIPT_NAMES, USER_KINDS, get_module_kind
 from caravel.serialization.pickling.custom_states import omits_attributes
 from caravel.serialization.pickling.reducers import get_global_name
@@ -19,45 +20,14 @@ from caravel.serialization.user_classes.classes import get_copied_class_token, g
 
 _MAX_SEARCHED_BUFFER_SIZE = 1 * MIB
 _STABLE_PACKAGE_NAMES = frozenset(
-    {"builtins", "caravel", "numpy", "pyarrow", "shapely", "affine"}
+    {"builtins", "caravel", "numpy"}
     | {"abc", "array", "collections", "datetime", "decimal", "enum", "fractions", "ipaddress"}
     | {"pathlib", "pickle", "re", "types", "uuid", "zoneinfo"}
 )
-_NULLABLE_TYPE_NAMES = (
-    *(f"{prefix}{size}" for prefix in ("Int", "UInt") for size in (8, 16, 32, 64)),
-    *("Float32", "Float64", "Boolean"),
-)
-NULLABLE_DTYPE_NAMES = frozenset(f"{name}Dtype" for name in _NULLABLE_TYPE_NAMES)
-NULLABLE_ARRAY_NAMES = frozenset({"IntegerArray", "FloatingArray", "BooleanArray"})
-_GEOSPATIAL_PACKAGE_NAMES = frozenset({"affine", "geopandas", "pyproj", "rasterio", "rioxarray"})
 _STABLE_CLASS_NAMES = {
-    "pandas": {
-        *("DataFrame", "Series", "BlockManager", "SingleBlockManager"),
-        *("NumpyBlock", "ExtensionBlock", "DatetimeLikeBlock"),
-        *("Index", "RangeIndex", "MultiIndex", "DatetimeIndex", "TimedeltaIndex"),
-        *("CategoricalIndex", "Categorical", "CategoricalDtype"),
-        *("DatetimeArray", "TimedeltaArray", "DatetimeTZDtype", "Timestamp", "Timedelta"),
-        *("ArrowStringArray", "StringArray", "StringDtype", "NAType", "NaTType"),
-        *("Day", "Hour", "Minute", "Second", "Week", "MonthBegin", "MonthEnd"),
-        *("QuarterBegin", "QuarterEnd", "YearBegin", "YearEnd"),
-        *NULLABLE_ARRAY_NAMES,
-        *NULLABLE_DTYPE_NAMES,
-    },
-    "xarray": {
-        *("DataArray", "Dataset", "Variable", "IndexVariable"),
-        *("PandasIndex", "PandasIndexingAdapter"),
-    },
-    "rasterio": {"CRS", "Profile", "Window", "BoundingBox", "ColorInterp", "Resampling"},
-    "rioxarray": {"RasterArray", "RasterDataset"},
-    "pyproj": {"CRS", "Geod"},
-    "geopandas": {"GeoDataFrame", "GeoSeries", "GeometryArray", "GeometryDtype"},
-    "jaxlib": {"ArrayImpl"},
-    "PIL": {"Image"},
-    "operator": {"methodcaller"},
-    "scipy": {f"{name}_{kind}" for name in ("coo", "csc", "csr") for kind in ("array", "matrix")},
-    "torch": {"Tensor", "Parameter", "TypedStorage", "UntypedStorage", "Size", "dtype"},
-    "typing": {"Generic"},
     "functools": {"partial"},
+    "operator": {"methodcaller"},
+    "typing": {"Generic"},
 }
 
 
@@ -87,7 +57,7 @@ class OutputStability:
             self.mark_unverified(f"{item.__module__}.{item.__qualname__}"[:MAX_TYPE_NAME_LENGTH])
 
     def check_source_paths(self, object_types: Iterable[type]) -> None:
-        """The output has the `source` of an xarray object. A raster's is often a temporary file."""
+        """The output has the `source` of a dataset. A raster's is often a temporary file."""
         if _has_geospatial_type(object_types):
             self.mark_unverified("the source path of a raster")
 
@@ -109,7 +79,7 @@ class OutputStability:
 
 
 def _has_geospatial_type(object_types: Iterable[type]) -> bool:
-    return not _GEOSPATIAL_PACKAGE_NAMES.isdisjoint(map(get_package_name, object_types))
+    return any(get_adapter(cls.__module__).is_geospatial for cls in object_types)
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
@@ -118,9 +88,11 @@ def has_stable_instances(cls: type) -> bool:
         # Such a class's constructor may assign a timestamp, which is no part of its value.
         return not omits_attributes(cls) and all(map(has_stable_instances, cls.__bases__))
     package_name = get_package_name(cls)
+    class_names = _STABLE_CLASS_NAMES.get(package_name) or get_adapter(package_name).stable_classes
     return (
         package_name in _STABLE_PACKAGE_NAMES
-        or cls.__name__ in _STABLE_CLASS_NAMES.get(package_name, ())
+        or class_names is True
+        or cls.__name__ in class_names
         or cls.__name__ == "cython_function_or_method"  # It pickles as its name.
     )
 

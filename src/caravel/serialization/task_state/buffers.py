@@ -11,6 +11,7 @@ from typing import Any
 
 from caravel.protocol.identifiers import BlobId, compute_digest
 from caravel.protocol.limits import KIB
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.literals.literal_ids import compute_literal_id
 from caravel.serialization.task_state.write_tracking import (
     ProtectedRange,
@@ -19,7 +20,6 @@ from caravel.serialization.task_state.write_tracking import (
 )
 
 MIN_TRACKED_SIZE = 128 * KIB
-_ARROW_CLASS_NAMES = frozenset({"Array", "Buffer", "ChunkedArray", "RecordBatch", "Table"})
 
 private_mappings = weakref.WeakSet[Any]()
 """The `mmap` objects to which no other process writes."""
@@ -84,16 +84,14 @@ def is_array(value: object) -> bool:
     return numpy is not None and issubclass(type(value), numpy.ndarray)
 
 
-def is_arrow_type(cls: type) -> bool:
-    return cls.__module__ == "pyarrow.lib" and any(
-        base.__name__ in _ARROW_CLASS_NAMES for base in cls.__mro__
-    )
+def is_library_buffer_type(cls: type) -> bool:
+    return get_adapter(cls.__module__).is_buffer_type(cls)
 
 
 @functools.lru_cache(1024)
 def is_buffer_type(cls: type) -> bool:
     """Return whether an instance is no NumPy array, but may share memory with a writable one."""
-    return cls is bytearray or cls is ArrayType or is_arrow_type(cls)
+    return cls is bytearray or cls is ArrayType or is_library_buffer_type(cls)
 
 
 def get_array_monitor(array: Any) -> ArrayMonitor:

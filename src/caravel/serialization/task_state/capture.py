@@ -13,7 +13,9 @@ from typing import TYPE_CHECKING, Any
 
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MAX_PACKED_LITERAL_SIZE
+from caravel.serialization.adapters.registry import list_active_adapters
 from caravel.serialization.context.capture import register_shipped_code
+from caravel.serialization.memory.frames import list_inner_arrays
 from caravel.serialization.modules.locations import get_registered_name
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import GlobalName
@@ -92,7 +94,7 @@ class FunctionCapture:
         self.buffers: list[object] = []  # Of the types of `is_buffer_type`.
         self._arrays: list[object] = []
         self.arrays_by_owner: dict[int, list[Any]] = {}
-        self._pandas_objects: list[object] = []
+        self._frame_objects: list[object] = []
         self.global_paths = GlobalPaths({}, [])
         self.global_snapshots: list[StateSnapshot] = []  # One for each global, or none.
         self.has_refused_nodes = False
@@ -124,13 +126,11 @@ class FunctionCapture:
 
     @functools.cached_property
     def plain_owner_ids(self) -> set[int]:
-        """The keys of `arrays_by_owner` whose memory no pandas object of the state uses."""
-        if not (self._pandas_objects and self.arrays_by_owner):
+        """The keys of `arrays_by_owner` whose memory no frame of the state uses."""
+        if not (self._frame_objects and self.arrays_by_owner):
             return set(self.arrays_by_owner)
-        from caravel.serialization.memory.array_memory import list_pandas_arrays
-
-        pandas_arrays = list_pandas_arrays(self._pandas_objects)
-        return self.arrays_by_owner.keys() - group_by_owner(pandas_arrays).keys()
+        frame_arrays = list_inner_arrays(self._frame_objects)
+        return self.arrays_by_owner.keys() - group_by_owner(frame_arrays).keys()
 
     @functools.cached_property
     def array_regions(self) -> "RegionTable":
@@ -209,7 +209,9 @@ class FunctionCapture:
         return (
             0 < len(self.data) <= MAX_TEMPLATE_SIZE
             and not setups.values  # They are pickled as references.
-            and "numba" not in sys.modules  # Each change of its globals must be refused.
+            and not any(
+                item.state_checks for item in list_active_adapters()
+            )  # They see each change.
             and all(map(_PICKLING_HOOK_NAMES.isdisjoint, map(vars, classes)))
             and not any(map(is_user_callback, copyreg.dispatch_table.values()))
         )
@@ -275,7 +277,7 @@ class FunctionCapture:
         stored.guarded_regions = self._list_guarded_regions()
         self.data = encode_function(stored)
         self.arrays_by_owner = group_by_owner(pickler.arrays)
-        self._pandas_objects = pickler.pandas_objects
+        self._frame_objects = pickler.frame_objects
         roots: dict[ObjectPath, object] = {
             (index,): item
             for index, item in enumerate(collector.instances.values())

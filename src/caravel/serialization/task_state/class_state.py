@@ -14,6 +14,7 @@ import typing
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.modules.locations import (
     USER_KINDS,
     ModuleKind,
@@ -100,7 +101,8 @@ def _is_user_data(value: object) -> bool:
     cls: type = type(value)
     is_user_instance = get_module_kind(cls.__module__) in USER_KINDS and not issubclass(cls, type)
     is_container = issubclass(cls, dict | list | set | bytearray | collections.deque)
-    return is_user_instance or is_container or get_package_name(cls) in ("numpy", "pandas")
+    is_data = get_package_name(cls) == "numpy" or get_adapter(cls.__module__).frames is not None
+    return is_user_instance or is_container or is_data
 
 
 def _is_framework_data(cls: type, name: str, value: Any) -> bool:

@@ -15,11 +15,11 @@ from typing import Any
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.identifiers import compute_digest
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context import library_options
 from caravel.serialization.context.accessors import list_accessors
 from caravel.serialization.context.library_options import local_callbacks
-from caravel.serialization.library_objects import set_attributes
 from caravel.serialization.modules.code_paths import GlobalPath, scan_function
 from caravel.serialization.modules.locations import (
     SCRIPT_NAMES,
@@ -44,6 +44,7 @@ from caravel.serialization.pickling.reducers import (
     reduce_empty_cache,
     reduce_single_dispatch,
 )
+from caravel.serialization.pickling.stable_reducers import set_attributes
 from caravel.serialization.randomness.generators import compute_generator_key
 from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.class_refusals import describe_class_error, is_msgspec_struct
@@ -54,10 +55,6 @@ from caravel.serialization.task_state.definition_order import (
     set_subclass_filter,
     set_subclass_order,
     sort_by_creation,
-)
-from caravel.serialization.task_state.frozen_globals import (
-    NUMBA_CLASS_NAMES,
-    require_unchanged_globals,
 )
 from caravel.serialization.task_state.global_reader import GlobalReader, is_user_root
 from caravel.serialization.task_state.live_state import assign_global, get_class_namespace
@@ -332,8 +329,8 @@ class StateCollector(GlobalReader):
         cls: Any = type(value)
         if (reducer := find_state_reducer(cls)) is not None:
             return reducer(value)
-        if cls.__name__ in NUMBA_CLASS_NAMES:
-            require_unchanged_globals(value)
+        if check_state := get_adapter(cls.__module__).state_checks.get(cls.__name__):
+            check_state(value)
         if cls in TYPE_PARAMETER_CLASSES and (
             get_module_kind(value.__module__) is not ModuleKind.INSTALLED
             or getattr(sys.modules[value.__module__], value.__name__, None) is not value

@@ -8,6 +8,7 @@ import types
 from collections.abc import Collection, Iterable
 from typing import Any
 
+from caravel.serialization.adapters.registry import list_base_adapters
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.pickling.canonical import SCALAR_TYPES
 from caravel.serialization.pickling.reducers import CACHED_FUNCTION_TYPE
@@ -22,7 +23,6 @@ from caravel.serialization.task_state.snapshot import (
     list_slots,
     read_slot,
 )
-from caravel.serialization.user_classes.classes import has_base_class
 
 _CONTAINER_TYPES = frozenset(
     {dict, list, set, tuple, frozenset, bytearray, functools.partial, staticmethod, classmethod}
@@ -31,8 +31,6 @@ _CONTAINER_TYPES = frozenset(
 )
 _SEQUENCE_TYPES = tuple, list, set, frozenset, collections.deque
 _IGNORED_TYPES = enum.Enum, types.ModuleType, types.BuiltinFunctionType, property
-_SPARSE_CLASSES = frozenset({("scipy", "_cs_matrix")})
-_SPARSE_CACHE_NAMES = "_has_canonical_format", "_has_sorted_indices"
 
 
 class DataSnapshot(StateSnapshot):
@@ -109,10 +107,10 @@ def _is_user_class(cls: type) -> bool:
 
 @functools.lru_cache(1024)
 def _find_lazy_names(cls: type) -> frozenset[str]:
-    """Return the names of the cached properties, and of the flags that a SciPy read stores."""
+    """Return the names of the cached properties, and of the flags that a library's read stores."""
     return frozenset(
         name
         for base in cls.__mro__
         for name, item in vars(base).items()
         if issubclass(type(item), functools.cached_property)
-    ).union(_SPARSE_CACHE_NAMES if has_base_class(cls, _SPARSE_CLASSES) else ())
+    ).union(*(item.cache_attributes.get(name, ()) for item, name in list_base_adapters(cls)))

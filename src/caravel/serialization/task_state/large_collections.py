@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
+from caravel.serialization.adapters.interface import StorageReducer, TensorAccess
 from caravel.serialization.arguments.shared_objects import find_nan_paths
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.pickling.canonical import NUMBER_TYPES, ValuePickler
@@ -15,8 +16,8 @@ from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL, CodePickler
 from caravel.serialization.task_state.buffers import (
     copy_buffer,
     is_array,
-    is_arrow_type,
     is_buffer_type,
+    is_library_buffer_type,
 )
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.other_threads import has_other_threads
@@ -24,7 +25,6 @@ from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.sentinels import collect_nan_names
 from caravel.serialization.task_state.snapshot import StateSnapshot, get_instance_dict
 from caravel.serialization.task_state.state_reducers import Assignment, Call, find_state_reducer
-from caravel.serialization.tensors import HookFilter, TensorReducer
 from caravel.serialization.user_classes.process_constants import normalize_schema_reference
 from caravel.serialization.values import deserialize_value, serialize_value
 
@@ -121,7 +121,7 @@ class StatePickler(ValuePickler):
             return link
         if is_buffer_type(value_type):
             self.buffer_objects[id(value)] = value
-            if not is_arrow_type(value_type):  # A task may write to it.
+            if not is_library_buffer_type(value_type):  # A task may write to it.
                 self._instances[id(value)] = value
         if value_type in self._shared_types and len(value) >= _MIN_LENGTH:
             if id(value) not in self._calls:
@@ -148,10 +148,12 @@ class StatePickler(ValuePickler):
                 self._reduction_parts[id(part)] = part
         return reduction
 
-    def _create_tensor_reducer(self, shared_keys: Collection[int]) -> TensorReducer:
+    def _create_tensor_reducer(
+        self, tensors: TensorAccess, shared_keys: Collection[int]
+    ) -> StorageReducer:
         """An argument may view any part of an indexed storage."""
-        hook_filter = HookFilter(functools.partial(_HookReferences, self.references))
-        return TensorReducer(None if self._is_indexed else shared_keys, hook_filter.replace_hook)
+        create_references = functools.partial(_HookReferences, self.references)
+        return tensors.create_reducer(None if self._is_indexed else shared_keys, create_references)
 
     def _share_collection(self, collection: object) -> Call | None:
         copy = _copies.get(id(collection))

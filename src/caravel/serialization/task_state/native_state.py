@@ -1,7 +1,6 @@
 """Fingerprints of objects whose state is not only references to other Python objects."""
 
 import ctypes
-import functools
 import io
 import pickle
 import sys
@@ -10,6 +9,7 @@ from typing import Any
 import cloudpickle
 
 from caravel.protocol.identifiers import compute_digest
+from caravel.serialization.adapters.registry import describe_class, has_trait, list_active_adapters
 from caravel.serialization.pickling.columns import Reduction
 from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
 from caravel.serialization.task_state.buffers import (
@@ -17,24 +17,17 @@ from caravel.serialization.task_state.buffers import (
     ArrayMonitor,
     get_array_monitor,
 )
-from caravel.serialization.tensors import TensorReducer, is_torch_type
-from caravel.serialization.user_classes.classes import has_base_class
-
-_VIEW_BASE_CLASSES = frozenset(
-    {("pyarrow", name) for name in ("Array", "ChunkedArray", "_Tabular", "Buffer", "Tensor")}
-    | {("pyarrow", name) for name in ("Dataset", "DataType", "Schema", "Field", "Scalar")}
-    | {("sklearn", "Tree")}
-)
 
 
 class _TensorPickler(pickle.Pickler):
-    """PyTorch's own pickle omits gradients and hooks. A hook may be unpicklable."""
+    """A tensor's own pickle omits gradients and hooks. A hook may be unpicklable."""
 
     def reducer_override(self, value: Any) -> Any:
         cls: type = type(value)
         if cls is Reduction:
             return value.reduction
-        return TensorReducer(None, id).reduce_value(value) if is_torch_type(cls) else NotImplemented
+        tensors = describe_class(cls).tensors
+        return tensors.reduce_for_comparison(value) if tensors else NotImplemented
 
 
 class _TensorCloudPickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -50,10 +43,13 @@ class PickleMonitor:
         self._value = value
         cls: Any = type(value)
         # While the fields of such an object are unchanged, so is all of its pickle but the buffers.
-        self._fields_size = cls.__basicsize__ - object.__basicsize__ if _is_view_type(cls) else 0
+        self._fields_size = (
+            cls.__basicsize__ - object.__basicsize__ if has_trait(cls, "view") else 0
+        )
         self._fields: bytes | None = None
         self._digest: bytes | None = None
-        self._pickler_class: Any = _TensorPickler if "torch" in sys.modules else pickle.Pickler
+        has_tensors = any(adapter.tensors for adapter in list_active_adapters())
+        self._pickler_class: Any = _TensorPickler if has_tensors else pickle.Pickler
         self._buffers: list[ArrayMonitor | memoryview] = []
         self.is_picklable = self._pickle_value() is not None
         if not self.is_picklable:
@@ -80,11 +76,6 @@ class PickleMonitor:
             self._buffers = []
             return None
         return compute_digest(file.getbuffer())
-
-
-@functools.lru_cache(1024)
-def _is_view_type(cls: type) -> bool:
-    return has_base_class(cls, _VIEW_BASE_CLASSES)
 
 
 def _monitor_buffer(buffer: memoryview) -> ArrayMonitor | memoryview:

@@ -16,6 +16,7 @@ import types
 from collections.abc import Callable, Collection, Iterable, Sized
 from typing import Any
 
+from caravel.serialization.adapters.registry import describe_class, get_adapter, has_trait
 from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.locations import (
     USER_KINDS,
@@ -39,14 +40,7 @@ from caravel.serialization.task_state.buffers import find_memory_owner, get_arra
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.state_reducers import has_default_pickling
-from caravel.serialization.tensors import (
-    find_storage,
-    is_tensor_type,
-    list_hook_tables,
-    read_autograd_state,
-)
 from caravel.serialization.user_classes.classes import (
-    get_package_name,
     has_base_class,
     is_copied_class,
     is_native_class,
@@ -62,13 +56,9 @@ _SKIPPED_BASE_CLASSES = frozenset(
     {("datetime", name) for name in ("date", "time", "timedelta", "tzinfo")}
     | {("numpy", name) for name in ("dtype", "number", "bool", "datetime64", "character", "ufunc")}
     | {("typing", name) for name in ("_Final", "TypeVar", "ParamSpec", "TypeAliasType")}
-    | {("pandas", name) for name in ("BlockValuesRefs", "IndexEngine", "SharedEngine")}
-    | {("pandas", "BaseMultiIndexCodesEngine"), ("pandas", "BlockPlacement")}
-    | {("shapely", "Geometry"), ("uuid", "UUID")}
     | {("pathlib", "PurePath"), ("re", "Pattern"), ("decimal", "Decimal"), ("_struct", "Struct")}
     | {("logging", "Logger"), ("os", "_Environ"), ("weakref", "ReferenceType")}
-    | {("_thread", "lock"), ("_thread", "RLock"), ("numba", "Dispatcher")}
-    | {("pyproj", "CRS"), ("pyproj", "Transformer"), ("rasterio", "CRS")}
+    | {("_thread", "lock"), ("_thread", "RLock"), ("uuid", "UUID")}
     | {("_collections", "_tuplegetter"), ("collections", "_tuplegetter"), ("builtins", "sentinel")}
 )
 # The native types whose whole mutable state is their references to other objects.
@@ -81,7 +71,6 @@ _TRAVERSABLE_TYPES = SCALAR_TYPES | {
     getattr(builtins, "frozendict", dict),  # Added in Python 3.15.
 }
 _LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
-_TRAVERSABLE_MODULE_NAMES = frozenset({"typing", "pandas._libs.internals", "pandas._libs.arrays"})
 _MIN_TABLE_LENGTH = 32  # The dict of an instance with fewer attributes may share its keys.
 _MIN_ROW_COUNT = 256
 _ROW_TYPES = frozenset({dict, list, tuple})
@@ -344,15 +333,15 @@ class StateSnapshot(Comparison):
             self.mutable_ids.add(id(find_memory_owner(value)))
             referents += value.ravel().tolist() if value.dtype.hasobject else []
             referents += value.dtype, *(value.dtype.metadata or {}).values()
-        elif is_tensor_type(value_type):
+        elif (support := describe_class(value_type)).tensors and "tensor" in support.traits:
             self.add_fingerprint(PickleMonitor(value).compute_fingerprint)
-            referents += read_autograd_state(value) or ()
-            if (storage := find_storage(value)) is not None:
+            referents += support.tensors.read_hidden_state(value) or ()
+            if (storage := support.tensors.find_storage(value)) is not None:
                 self.mutable_ids.add(id(storage))
         elif _is_traversable_type(value_type):
             referents += self.add_references(value)
-            if value_type.__name__ == "RemovableHandle":
-                referents += self.add_references(list_hook_tables(value))
+            if list_referents := support.adapter.weak_referents.get(value_type.__name__):
+                referents += self.add_references(list_referents(value))
             self._add_empty_slots(value)
             if issubclass(value_type, threading.local):
                 referents.append(_get_thread_attributes(value))  # Keeps its `id` in use.
@@ -431,7 +420,7 @@ def _get_array_type(length: int) -> Any:
 @functools.lru_cache(1024)
 def is_skipped_type(cls: type) -> bool:
     is_skipped = cls in _SKIPPED_TYPES or issubclass(cls, type | Dependency | UntrackedState)
-    return is_skipped or has_base_class(cls, _SKIPPED_BASE_CLASSES)
+    return is_skipped or has_base_class(cls, _SKIPPED_BASE_CLASSES) or has_trait(cls, "constant")
 
 
 @functools.lru_cache(1024)
@@ -444,7 +433,7 @@ def _is_leaf_type(cls: Any) -> bool:
     if issubclass(cls, type | Dependency | UntrackedState):
         return True
     has_attributes = _is_user_class(cls) and (_has_dict(cls) or list_slots(cls))
-    return not has_attributes and get_package_name(cls) != "pyproj"
+    return not has_attributes and not has_trait(cls, "annotated")
 
 
 def _is_structured_dtype_class(cls: type) -> bool:
@@ -502,5 +491,6 @@ def _is_traversable_type(cls: type) -> bool:
     return not any(
         is_native_class(base)
         for base in cls.__mro__
-        if base not in _TRAVERSABLE_TYPES and base.__module__ not in _TRAVERSABLE_MODULE_NAMES
+        if base not in _TRAVERSABLE_TYPES
+        and base.__module__ not in ("typing", *get_adapter(base.__module__).traversable_modules)
     )

@@ -11,13 +11,13 @@ import io
 import itertools
 import operator
 import os
-import pkgutil
 import sys
 import threading
 import types
 from collections.abc import Callable
 from typing import Any
 
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.finalization.finalizers import guard_copy, require_copyable
 from caravel.serialization.pickling.annotations import get_annotations, set_annotations
 from caravel.serialization.pickling.container_views import reduce_dict_view
@@ -239,22 +239,9 @@ def _reduce_json_decoder(decoder: Any) -> Any:
     return functools.partial(decoder.__class__, **options), ()
 
 
-def _reduce_function_wrapper(wrapper: Any) -> Any:
-    constructor = Call(pkgutil.resolve_name, "wrapt:FunctionWrapper")
-    arguments = wrapper.__wrapped__, wrapper._self_wrapper, wrapper._self_enabled
-    return operator.call, (constructor, *arguments)
-
-
 def _reduce_csv_dialect(dialect: Any) -> Any:
     options = {name: getattr(dialect, name) for name in dir(dialect) if not name.startswith("_")}
     return functools.partial(dialect.__class__, **options), ()
-
-
-def _reduce_joblib_default(sentinel: object) -> Any:
-    defaults = sys.modules["joblib.parallel"].default_parallel_config
-    name = next(name for name, item in defaults.items() if item is sentinel)
-    reference = Call(pkgutil.resolve_name, "joblib.parallel:default_parallel_config")
-    return operator.getitem, (reference, name)
 
 
 def _reduce_mock_call(call: Any) -> Any:
@@ -275,13 +262,8 @@ _LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
     ("concurrent", "ThreadPoolExecutor"): _reduce_thread_pool,
     ("json", "JSONDecoder"): _reduce_json_decoder,
     ("codecs", "CodecInfo"): lambda value: (codecs.lookup, (value.name,)),
-    **{(name, "FunctionWrapper"): _reduce_function_wrapper for name in ("wrapt", "_wrappers")},
     ("numpy", "NpzFile"): _reduce_array_archive,
-    ("shapely", "PreparedGeometry"): lambda value: (type(value), (value.context,)),
-    ("rich", "ConsoleThreadLocals"): lambda value: (type(value), (value.theme_stack,)),
     ("_csv", "Dialect"): _reduce_csv_dialect,
-    ("joblib", "_Sentinel"): _reduce_joblib_default,
-    ("loguru", "Core"): lambda _: (pkgutil.resolve_name, ("loguru:logger._core",)),
     ("unittest", "_Call"): _reduce_mock_call,
 }
 
@@ -289,5 +271,7 @@ _LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
 def find_state_reducer(cls: type) -> Callable[[Any], Any] | None:
     if issubclass(cls, threading.local):
         return _reduce_thread_local
-    key = get_package_name(cls), cls.__name__
-    return _STATE_REDUCERS.get(cls) or _LIBRARY_REDUCERS.get(key)
+    reducer = _STATE_REDUCERS.get(cls) or _LIBRARY_REDUCERS.get(
+        (get_package_name(cls), cls.__name__)
+    )
+    return reducer or get_adapter(cls.__module__).state_reducers.get(cls.__name__)

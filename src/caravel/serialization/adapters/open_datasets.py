@@ -13,47 +13,11 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from caravel.protocol.errors import SerializationError
-from caravel.protocol.identifiers import compute_digest
+from caravel.serialization.resource_types.file_identity import FileIdentity, read_identity
 
 # Listing the files of a remote dataset sends requests. HDF5 has "://" after the file's name.
 _URL_PATTERN = re.compile(r"/vsi|(^|[:\"])[a-z0-9+]+://")
-_SAMPLE_COUNT = 16
-_SAMPLE_SIZE = 4096
 _COMPARED_ITEM_COUNT = 2**22
-
-
-class FileIdentity(NamedTuple):
-    """Stored pickles have these fields."""
-
-    inode: int
-    size: int
-    sample_digest: bytes
-
-    def verify_file(self, path: str) -> None:
-        """Accept the same file, also if it was modified in place, and a copy on another disk."""
-        if os.stat(path).st_ino != self.inode and _read_identity(path)[1:] != self[1:]:
-            raise OSError(
-                f"{path=} is not the file that was open when the dataset was sent; it has been "
-                "replaced, or this machine has another file there; load the data before you send "
-                "or return it"
-            )
-
-
-class VerifyingOpener(NamedTuple):
-    """The opener of an xarray file manager. Stored pickles have these fields."""
-
-    opener: Callable[..., Any]
-    identity: FileIdentity | None  # None if no path names the file.
-    file_path: str | None = None  # Set if the opener takes the name of a GDAL subdataset.
-
-    def __call__(self, path: Any, *args: Any, **kwargs: Any) -> Any:
-        if self.identity is None:
-            raise SerializationError(
-                f"{describe_missing_file(path)}; load the data before you send it, or open it again"
-            )
-        self.identity.verify_file(self.file_path or os.fspath(path))
-        return self.opener(path, *args, **kwargs)
 
 
 class DatasetFile(NamedTuple):
@@ -64,10 +28,6 @@ class DatasetFile(NamedTuple):
 
 # By the `id` of a live dataset. Only the first search has to guess from the open descriptors.
 _dataset_files: dict[int, DatasetFile | None] = {}
-
-
-def describe_missing_file(name: object) -> str:
-    return f"the dataset's file has been replaced or removed since it was opened as {name!r}"
 
 
 def is_dataset(value: object) -> bool:
@@ -116,22 +76,13 @@ def find_dataset_file(
     prefix, path, suffix = _split_dataset_name(dataset, name) or ("", name, "")
     file = None
     if found_path := _search_file(dataset, path, lambda x: open_copy(prefix + x + suffix)):
-        file = DatasetFile(found_path, _read_identity(found_path), prefix + found_path + suffix)
+        file = DatasetFile(found_path, read_identity(found_path), prefix + found_path + suffix)
     _dataset_files[key] = file
     return file
 
 
 def _has_inode(file: DatasetFile) -> bool:
     return os.path.isfile(file.path) and os.stat(file.path).st_ino == file.identity.inode
-
-
-def _read_identity(path: str) -> FileIdentity:
-    with open(path, "rb", buffering=0) as file:
-        status, samples = os.fstat(file.fileno()), []
-        for index in range(_SAMPLE_COUNT + 1):
-            file.seek(max(status.st_size - _SAMPLE_SIZE, 0) * index // _SAMPLE_COUNT)
-            samples.append(file.read(_SAMPLE_SIZE))
-    return FileIdentity(status.st_ino, status.st_size, compute_digest(b"".join(samples)))
 
 
 def _search_file(dataset: Any, name: str, open_copy: Callable[[str], Any]) -> str | None:

@@ -10,12 +10,13 @@ import weakref
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.adapters.interface import LibraryAdapter
 from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
 from caravel.serialization.pickling.canonical import SCALAR_TYPES
 from caravel.serialization.values import compute_segments_digest, serialize_value
 
-NUMBA_CLASS_NAMES = frozenset({"CPUDispatcher", "DUFunc", "GUFunc"})
+_FUNCTION_CLASS_NAMES = frozenset({"CPUDispatcher", "DUFunc", "GUFunc"})
 _MUTUAL_RECURSION_SYMBOL = ".numba.unresolved"
 # An instruction or a constant, except those that hold the ID of a compilation.
 _INSTRUCTION = re.compile(r"^(?: |@(?!\.const\.pickle|.*missing Environment)).*", re.M)
@@ -26,7 +27,7 @@ _first_digests = weakref.WeakKeyDictionary[object, dict[str, bytes]]()
 _verified_libraries = weakref.WeakSet[object]()
 
 
-def require_unchanged_globals(numba_function: Any) -> None:
+def _require_unchanged_globals(numba_function: Any) -> None:
     """The client and each executor keep the values that their own compilation saw."""
     pending = [numba_function]  # Numba itself pickles the functions that this one calls.
     for item in pending:
@@ -82,7 +83,7 @@ def _read_constants(function: types.FunctionType) -> dict[str, Any]:
         for name, value in values.items()
         if type(value) in SCALAR_TYPES
         or isinstance(value, tuple | numpy.ndarray | numpy.generic)
-        or type(value).__name__ in NUMBA_CLASS_NAMES
+        or type(value).__name__ in _FUNCTION_CLASS_NAMES
     }
 
 
@@ -193,3 +194,9 @@ def _get_llvm_text(overload: Any) -> str:
 def _count_instructions(overload: Any) -> collections.Counter[str]:
     lines = _INSTRUCTION.findall(_get_llvm_text(overload))
     return collections.Counter(_GENERATED_TEXT.sub(r"\1", line) for line in lines)
+
+
+ADAPTER = LibraryAdapter(
+    state_checks=dict.fromkeys(_FUNCTION_CLASS_NAMES, _require_unchanged_globals),
+    traits={"constant": ["Dispatcher"]},
+)

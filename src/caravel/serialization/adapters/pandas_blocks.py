@@ -1,9 +1,11 @@
 """Separates the data that pandas shares under copy-on-write. Its pickles omit who shares it."""
 
 import copy
+import gc
 import sys
 from typing import Any
 
+from caravel.serialization.adapters.interface import FrameAccess
 from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
 from caravel.serialization.task_state.buffers import is_array
 
@@ -64,3 +66,68 @@ def uses_copy_on_write() -> bool:
     pandas = sys.modules["pandas"]
     is_optional = int(pandas.__version__.partition(".")[0]) < 3
     return not is_optional or pandas.get_option("mode.copy_on_write") is True
+
+
+def list_block_values(frame: Any) -> list[Any]:
+    return [block.values for block in frame._mgr.blocks]
+
+
+def list_blocks(frame: Any) -> list[tuple[int, Any]]:
+    arrays = (getattr(values, "_ndarray", values) for values in list_block_values(frame))
+    return [(index, item) for index, item in enumerate(arrays) if is_array(item)]
+
+
+def replace_block(frame: Any, index: int, array: Any, is_shared: bool) -> None:
+    block = frame._mgr.blocks[index]
+    block.values = array
+    if is_shared:  # It stands for the client's other frame.
+        block.refs.add_reference(block)
+
+
+def _list_tracked_blocks(objects: list[Any]) -> list[Any]:
+    frames = [item for item in objects if "_mgr" in getattr(item, "__dict__", ())]
+    if not (frames and uses_copy_on_write()):
+        return []
+    return [block for frame in frames for block in frame._mgr.blocks]
+
+
+def list_lazy_copies(objects: list[Any]) -> list[Any]:
+    return [
+        getattr(block.values, "_ndarray", block.values)
+        for block in _list_tracked_blocks(objects)
+        if block.refs.has_reference()
+    ]
+
+
+def list_unprotected_blocks(objects: list[Any]) -> list[Any]:
+    return [
+        block.values
+        for block in _list_tracked_blocks(objects)
+        if type(block.values) is sys.modules["numpy"].ndarray
+        and not (block.values.dtype.hasobject or block.refs.has_reference())
+    ]
+
+
+def list_inner_arrays(objects: list[Any]) -> list[Any]:
+    arrays, visited_ids, pending = [], set(), list(objects)
+    for value in pending:
+        if is_array(value):
+            arrays.append(value)
+        elif id(value) not in visited_ids and (
+            type(value) in (dict, list, tuple) or str(type(value).__module__).startswith("pandas")
+        ):
+            visited_ids.add(id(value))
+            pending += gc.get_referents(value)
+    return arrays
+
+
+FRAME_ACCESS = FrameAccess(
+    create_separator=lambda: BlockSeparator().reduce_object,
+    list_block_values=list_block_values,
+    list_blocks=list_blocks,
+    is_block_shared=lambda frame, index: frame._mgr.blocks[index].refs.has_reference(),
+    replace_block=replace_block,
+    list_inner_arrays=list_inner_arrays,
+    list_lazy_copies=list_lazy_copies,
+    list_unprotected_blocks=list_unprotected_blocks,
+)

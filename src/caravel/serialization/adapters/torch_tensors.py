@@ -1,8 +1,4 @@
-"""Reductions of PyTorch tensors that keep their gradients, hooks and shared storages.
-
-Stored pickles call `load_storage` of `library_objects`, and these functions, by name:
-`wrap_storage`, `set_autograd_state`, `refuse_gradient` and `refuse_hook`.
-"""
+"""Reductions of PyTorch tensors that keep their gradients, hooks and shared storages."""
 
 import functools
 import importlib
@@ -16,29 +12,15 @@ from collections.abc import Callable, Collection
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.library_objects import _view_storage, load_storage
+from caravel.protocol.stored_names import keep_stored_names
+from caravel.serialization.adapters.interface import BufferKey, TensorAccess
+from caravel.serialization.adapters.registry import describe_class, has_trait
 from caravel.serialization.pickling.pickler import (
     PICKLE_PROTOCOL,
     CodePickler,
     CodeReferences,
     Dependency,
 )
-from caravel.serialization.user_classes.classes import has_base_class
-
-_TENSOR_CLASSES = frozenset({("torch", "Tensor")})
-_STORAGE_CLASSES = frozenset({("torch", "TypedStorage"), ("torch", "UntypedStorage")})
-
-
-@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def is_tensor_type(cls: type) -> bool:
-    return has_base_class(cls, _TENSOR_CLASSES)
-
-
-@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def is_torch_type(cls: type) -> bool:
-    """Return whether `TensorReducer` applies to the instances of `cls`."""
-    return has_base_class(cls, _TENSOR_CLASSES | _STORAGE_CLASSES)
 
 
 class _HookPickler(CodePickler):
@@ -46,7 +28,7 @@ class _HookPickler(CodePickler):
 
     def persistent_id(self, value: Any) -> object:
         cls: type = type(value)
-        return 0 if is_torch_type(cls) or issubclass(cls, Dependency) else None
+        return 0 if describe_class(cls).tensors or issubclass(cls, Dependency) else None
 
 
 class HookFilter:
@@ -81,6 +63,7 @@ class TensorReducer:
         self._shared_keys = shared_keys
         self._replace_hook = replace_hook
         self._shared_storages: dict[int, object] = {}
+        self.omitted_storages: dict[int, object] = {}
         # By key, a storage that keeps the key in use, and the byte ranges that tensors view.
         self._ranges: dict[int, tuple[object, list[tuple[int, int]]]] = {}
 
@@ -99,7 +82,7 @@ class TensorReducer:
 
     def reduce_value(self, value: Any) -> Any:
         cls: type = type(value)
-        if not is_tensor_type(cls):
+        if not has_trait(cls, "tensor"):
             return self._reduce_storage(value)
         autograd_state = read_autograd_state(value)
         if self._is_separate_slice(value):
@@ -168,7 +151,6 @@ class ArgumentTensorReducer(TensorReducer):
         """A slice is sent with its base if that is in `whole_keys`. None stands for all."""
         super().__init__(None, replace_hook)
         self._whole_keys = whole_keys
-        self.omitted_storages: dict[int, object] = {}  # By key, those of the separate slices.
 
     def _is_separate_slice(self, tensor: Any) -> bool:
         """`reshape` copies a slice with gaps, but would return a view of its compact copy."""
@@ -193,9 +175,6 @@ def find_storage(tensor: Any) -> Any:
 
 def list_hook_tables(value: Any) -> list[Any]:
     """Return the dicts that the pickle of a `RemovableHandle` has. It holds them only weakly."""
-    cls = type(value)
-    if (cls.__module__, cls.__name__) != ("torch.utils.hooks", "RemovableHandle"):
-        return []
     tables = (reference() for reference in (value.hooks_dict_ref, *value.extra_dict_ref))
     return [item for item in tables if item is not None]
 
@@ -281,3 +260,81 @@ def refuse_gradient(tensor: Any) -> None:
         "process, so the gradient cannot reach its inputs; compute the tensor and call backward() "
         "in one task, or send tensor.detach()"
     )
+
+
+def load_storage(data: Any, dtype: Any, device: str) -> Any:
+    """Copy `data`, because a storage that borrows its memory cannot be resized."""
+    torch = importlib.import_module("torch")
+    storage = torch.UntypedStorage(len(data))
+    memoryview(_view_storage(storage)).cast("B")[:] = data
+    if device != "cpu":
+        storage = torch.UntypedStorage(len(data), device=device).copy_(storage)
+    # `torch.load` also types an untyped storage, and the loaders of tensors rely on it.
+    return torch.TypedStorage(wrap_storage=storage, dtype=dtype or torch.uint8, _internal=True)
+
+
+def _view_storage(storage: Any) -> Any:
+    """Return no `memoryview`: collecting an exported one can crash (CPython gh-77894)."""
+    import ctypes
+
+    if not storage.nbytes():
+        return bytearray()
+    array: Any = (ctypes.c_ubyte * storage.nbytes()).from_address(storage.data_ptr())
+    array.owner = storage
+    return array
+
+
+def build_tensor_storage(base: Any, offset: int, size: int) -> Any:
+    """Return a typed storage, as `load_storage` does. PyTorch has no read-only one."""
+    data = base.ravel("K").view("u1")[offset : offset + size]
+    torch = importlib.import_module("torch")
+    storage = torch.from_numpy(data if data.flags.writeable else data.copy()).untyped_storage()
+    return torch.TypedStorage(wrap_storage=storage, dtype=torch.uint8, _internal=True)
+
+
+def describe_storage(value: Any) -> BufferKey | None:
+    is_storage = (type(value).__module__, type(value).__name__) == (
+        "torch.storage",
+        "UntypedStorage",
+    )
+    if is_storage and value.device.type == "cpu" and not value.resizable():
+        return build_tensor_storage, value.data_ptr(), value.nbytes()
+    return None
+
+
+def reduce_storage_0_4(storage: Any) -> Any:
+    untyped_storage = getattr(storage, "_untyped_storage", storage)
+    return _reduce_content(untyped_storage, getattr(storage, "dtype", None))
+
+
+def reduce_tensor_0_4(tensor: Any) -> Any:
+    """A slice would be stored with all of its base, which is no part of its value."""
+    torch = sys.modules["torch"]
+    if type(tensor) is not torch.Tensor or tensor.layout != torch.strided or vars(tensor):
+        return NotImplemented
+    if tensor.is_nested or tensor.untyped_storage().nbytes() <= tensor.nbytes:
+        return NotImplemented
+    compact_tensor = tensor.detach().clone().requires_grad_(tensor.requires_grad)
+    return compact_tensor.__reduce_ex__(PICKLE_PROTOCOL)
+
+
+def _is_reproducible(reduction: Any) -> bool:
+    """By default, GPU kernels are nondeterministic."""
+    return type(reduction) is tuple and reduction[0] is load_storage and reduction[1][-1] == "cpu"
+
+
+TENSOR_ACCESS = TensorAccess(
+    create_reducer=lambda keys, create_references: TensorReducer(
+        keys, HookFilter(create_references).replace_hook
+    ),
+    create_argument_reducer=lambda keys, create_references: ArgumentTensorReducer(
+        keys, HookFilter(create_references).replace_hook
+    ),
+    reduce_for_comparison=lambda value: TensorReducer(None, id).reduce_value(value),
+    read_hidden_state=read_autograd_state,
+    find_storage=find_storage,
+    copy_storage=operator.methodcaller("clone"),
+    is_reproducible=_is_reproducible,
+)
+
+keep_stored_names(__name__)

@@ -11,6 +11,8 @@ from typing import Any
 from zarr import AsyncGroup
 from zarr.storage import StorePath
 
+from caravel.protocol.stored_names import keep_stored_names
+
 _NODE_KEYS = "zarr.json", ".zarray", ".zgroup"
 
 
@@ -115,3 +117,6 @@ def verify_node(node: Any) -> Any:
     if type(node) is AsyncGroup:
         object.__setattr__(node, "__class__", VerifiedGroup)
     return node
+
+
+keep_stored_names(__name__)

@@ -1,0 +1,107 @@
+"""The interface between the core and the adapter of a library."""
+
+from collections.abc import Callable, Collection, Mapping
+from typing import Any, Literal, NamedTuple, Protocol
+
+Reducer = Callable[[Any], Any]
+"""Returns what `__reduce__` would, or `NotImplemented` to leave the object to the next rule."""
+
+Trait = Literal[
+    "constant",  # It is immutable or belongs to the process, so change detection skips it.
+    "annotated",  # It is constant, but a program may assign public attributes to it.
+    "immutable",  # Two copies are as good as one object.
+    "value",  # It may be an item of a large collection that many tasks share.
+    "view",  # While its native fields are unchanged, so is all of its pickle but the buffers.
+    "frame",  # A dataframe. See `FrameAccess`.
+    "tensor",  # See `TensorAccess`, also for the next two.
+    "storage",
+    "raw_storage",  # The one object that stands for the memory of tensors.
+    "generator",  # A random generator.
+]
+
+BufferKey = tuple[Callable[[Any, int, int], Any], int, int]
+"""The function that builds a buffer on a NumPy array, and that buffer's address and size."""
+
+
+class FrameAccess(NamedTuple):
+    """For dataframes whose blocks are NumPy arrays. `objects` are the library's in one pickle."""
+
+    # For one pickle, a reducer that gives each block its own array.
+    create_separator: Callable[[], Reducer]
+    # The array of each block of a frame. It may be one of the library's own types.
+    list_block_values: Callable[[Any], list[Any]]
+    # The NumPy array of each block that has one, after the block's index.
+    list_blocks: Callable[[Any], list[tuple[int, Any]]]
+    # Whether the library copies the block with that index before a write.
+    is_block_shared: Callable[[Any, int], bool]
+    # Takes a frame, the index of a block, its new array, and `is_block_shared`.
+    replace_block: Callable[[Any, int, Any, bool], None]
+    # These take `objects`. They return all arrays, and those that a write does and does not copy.
+    list_inner_arrays: Callable[[list[Any]], list[Any]]
+    list_lazy_copies: Callable[[list[Any]], list[Any]]
+    list_unprotected_blocks: Callable[[list[Any]], list[Any]]
+
+
+class StorageReducer(Protocol):
+    """Reduces the tensors and storages of one pickle. A key identifies a storage."""
+
+    omitted_storages: dict[int, object]  # By key, those of which only slices were pickled.
+
+    def reduce_value(self, value: Any) -> Any: ...
+    def list_overlapping_keys(self) -> list[int]: ...
+    def collect_fixed_storages(self) -> dict[int, object]: ...
+
+
+class TensorAccess(NamedTuple):
+    # These take the keys of the storages to store whole, or None for all of them, and a function
+    # that creates the `CodeReferences` for a hook.
+    create_reducer: Callable[[Collection[int] | None, Callable[[], Any]], StorageReducer]
+    create_argument_reducer: Callable[[Collection[int] | None, Callable[[], Any]], StorageReducer]
+    reduce_for_comparison: Reducer  # Its pickle is never loaded.
+    read_hidden_state: Callable[[Any], tuple[Any, ...] | None]  # Such as a gradient.
+    find_storage: Callable[[Any], Any]
+    copy_storage: Callable[[Any], Any]
+    # Whether a recomputation gives the same bytes for the storage with this reduction.
+    is_reproducible: Callable[[Any], bool]
+
+
+class LibraryAdapter(NamedTuple):
+    """A class name is that of a class of the library. Only "base names" cover subclasses too."""
+
+    # Pickling. The bytes of an output must not change: see docs/stored-formats.md.
+    reducers: Mapping[str, Reducer] = {}  # By class name, for every pickle.
+    output_reducers: Mapping[str, Reducer] = {}  # These replace `reducers` in a task's output.
+    base_reducers: Mapping[str, Reducer] = {}  # By base name. They follow `reducers`.
+    # By "module:name" of a base class, for canonical pickles. They apply to subclasses inside the
+    # package, and for a frame also to those of the user that pickle as their base does.
+    stable_reducers: Mapping[str, Reducer] = {}
+    # Replace `reducers` and `stable_reducers` where a restore needs the bytes of 0.2 to 0.4.
+    reducers_0_4: Mapping[str, Reducer] = {}
+    stable_reducers_0_4: Mapping[str, Reducer] = {}
+    # By class name, for a function's globals and closures, which need no stable bytes.
+    state_reducers: Mapping[str, Reducer] = {}
+    state_checks: Mapping[str, Callable[[Any], None]] = {}  # Likewise. They raise to refuse.
+    singletons: Mapping[str, str] = {}  # By class name, "module:path" of a process's own instance.
+    # By the name of a class with `__del__`, whether copies of an instance with these attributes
+    # are safe. None declares that all are, as `__caravel_copyable__` does.
+    copy_conditions: Mapping[str, Callable[[dict[str, Any]], bool] | None] = {}
+
+    # Recomputation of outputs.
+    stable_classes: Collection[str] | Literal[True] = ()  # Equal values have equal pickles.
+    is_geospatial: bool = False  # A read may fill caches in its objects, and they hold paths.
+    has_unstable_arrays: bool = False  # Its objects hold workspaces, timings or unordered sums.
+    # Takes the `OutputPickler` and each object of the library, and precedes all reducers.
+    reduce_output: Callable[[Any, Any], Any] | None = None
+
+    # Change detection and shared memory.
+    traits: Mapping[Trait, Collection[str]] = {}  # The base names that have each trait.
+    traversable_modules: Collection[str] = ()  # The state of their native types is references.
+    cache_attributes: Mapping[str, Collection[str]] = {}  # By base name, those that a read stores.
+    # By class name, lists the objects that an instance holds weakly, and its pickle strongly.
+    weak_referents: Mapping[str, Callable[[Any], list[Any]]] = {}
+    frames: FrameAccess | None = None
+    tensors: TensorAccess | None = None
+    # Whether an instance is read-only, but may share its memory with a writable NumPy array.
+    is_buffer_type: Callable[[type], bool] = lambda _: False
+    list_buffers: Callable[[Any], list[Any]] = lambda value: [value]  # Those of such an instance.
+    describe_buffer: Callable[[Any], BufferKey | None] = lambda _: None

@@ -1,0 +1,7 @@
+"""JAX: arrays and options."""
+
+from caravel.serialization.adapters.interface import LibraryAdapter
+
+ADAPTER = LibraryAdapter(
+    stable_classes=["ArrayImpl"],
+)

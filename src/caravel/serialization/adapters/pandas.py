@@ -1,0 +1,88 @@
+"""pandas: added attributes, nullable types, blocks under copy-on-write, options and accessors."""
+
+from typing import Any
+
+from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.pandas_blocks import FRAME_ACCESS
+from caravel.serialization.pickling.optional_attributes import is_picklable
+from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
+
+_NULLABLE_TYPE_NAMES = (
+    *(f"{prefix}{size}" for prefix in ("Int", "UInt") for size in (8, 16, 32, 64)),
+    *("Float32", "Float64", "Boolean"),
+)
+_NULLABLE_DTYPE_NAMES = frozenset(f"{name}Dtype" for name in _NULLABLE_TYPE_NAMES)
+_NULLABLE_ARRAY_NAMES = frozenset({"IntegerArray", "FloatingArray", "BooleanArray"})
+_FRAME_FIELD_NAMES = "_attrs", "_geometry_column_name", "_sindex", "_crs"
+_STABLE_CLASS_NAMES = {
+    *("DataFrame", "Series", "BlockManager", "SingleBlockManager"),
+    *("NumpyBlock", "ExtensionBlock", "DatetimeLikeBlock"),
+    *("Index", "RangeIndex", "MultiIndex", "DatetimeIndex", "TimedeltaIndex"),
+    *("CategoricalIndex", "Categorical", "CategoricalDtype"),
+    *("DatetimeArray", "TimedeltaArray", "DatetimeTZDtype", "Timestamp", "Timedelta"),
+    *("ArrowStringArray", "StringArray", "StringDtype", "NAType", "NaTType"),
+    *("Day", "Hour", "Minute", "Second", "Week", "MonthBegin", "MonthEnd"),
+    *("QuarterBegin", "QuarterEnd", "YearBegin", "YearEnd"),
+    *_NULLABLE_ARRAY_NAMES,
+    *_NULLABLE_DTYPE_NAMES,
+}
+
+
+def reduce_data_frame(frame: Any) -> Any:
+    """The pickle of pandas omits an attribute that the user has added, such as `frame.sensor`."""
+    attributes = {
+        name: value
+        for name, value in vars(frame).items()
+        if name not in frame._internal_names_set
+        and name not in _FRAME_FIELD_NAMES
+        and not hasattr(type(frame), name)
+        and (not name.startswith("_") or is_picklable(value))  # Such as a subclass's lock.
+    }
+    return _reduce_with_attributes(frame, attributes)
+
+
+def reduce_data_frame_0_4(frame: Any) -> Any:
+    attributes = {
+        name: value
+        for name, value in vars(frame).items()
+        if not name.startswith("_") and not hasattr(type(frame), name)
+    }
+    return _reduce_with_attributes(frame, attributes)
+
+
+def _reduce_with_attributes(frame: Any, attributes: dict[str, Any]) -> Any:
+    if not attributes:
+        return NotImplemented
+    constructor, arguments, state, *_ = frame.__reduce_ex__(PICKLE_PROTOCOL)
+    return constructor, arguments, attributes | state
+
+
+def _reduce_output(pickler: Any, value: Any) -> Any:
+    name = type(value).__name__
+    if name in _NULLABLE_ARRAY_NAMES:
+        pickler.masked_arrays.append((value._data, value._mask))
+    if name in _NULLABLE_ARRAY_NAMES or name in _NULLABLE_DTYPE_NAMES:
+        # Their pickles have caches. That of a dtype is filled by all tasks of the process.
+        if pickler.format_version:
+            state = {key: item for key, item in vars(value).items() if key != "_cache"}
+            return *value.__reduce_ex__(PICKLE_PROTOCOL)[:2], state or None
+        pickler.unverified_name = "a nullable pandas dtype"
+    return NotImplemented
+
+
+ADAPTER = LibraryAdapter(
+    stable_reducers={"pandas.core.generic:NDFrame": reduce_data_frame},
+    stable_reducers_0_4={"pandas.core.generic:NDFrame": reduce_data_frame_0_4},
+    stable_classes=_STABLE_CLASS_NAMES,
+    reduce_output=_reduce_output,
+    traits={
+        "frame": ["NDFrame"],
+        "immutable": ["NAType"],
+        "constant": [
+            *("BaseMultiIndexCodesEngine", "BlockPlacement", "BlockValuesRefs"),
+            *("IndexEngine", "SharedEngine"),
+        ],
+    },
+    traversable_modules=["pandas._libs.arrays", "pandas._libs.internals"],
+    frames=FRAME_ACCESS,
+)

@@ -1,0 +1,63 @@
+"""Arrow: unused capacity, buffers on the memory of NumPy arrays, and open writers."""
+
+import importlib
+import sys
+from typing import Any
+
+from caravel.protocol.stored_names import keep_stored_names
+from caravel.serialization.adapters.interface import BufferKey, LibraryAdapter
+
+_BUFFER_CLASS_NAMES = frozenset({"Array", "Buffer", "ChunkedArray", "RecordBatch", "Table"})
+
+
+def _is_buffer_type(cls: type) -> bool:
+    return cls.__module__ == "pyarrow.lib" and any(
+        base.__name__ in _BUFFER_CLASS_NAMES for base in cls.__mro__
+    )
+
+
+def _reduce_arrow_array(array: Any) -> Any:
+    """Arrow pickles whole buffers, with their uninitialized capacity."""
+    pyarrow = sys.modules["pyarrow"]
+    try:
+        if array.get_total_buffer_size() <= array.nbytes:
+            return NotImplemented
+        return pyarrow.concat_arrays([array]).__reduce__()
+    except pyarrow.ArrowException:  # Some types support neither operation.
+        return NotImplemented
+
+
+def build_arrow_buffer(base: Any, offset: int, size: int) -> Any:
+    data = base.ravel("K").view("u1")[offset : offset + size]
+    return importlib.import_module("pyarrow").py_buffer(data)
+
+
+def _list_buffers(value: Any) -> list[Any]:
+    if hasattr(value, "buffers"):
+        return list(filter(None, value.buffers()))
+    if (parts := getattr(value, "chunks", getattr(value, "columns", None))) is None:
+        return [value]
+    return [buffer for part in parts for buffer in _list_buffers(part)]
+
+
+def _describe_buffer(value: Any) -> BufferKey | None:
+    is_buffer = type(value).__name__ == "Buffer" and _is_buffer_type(type(value))
+    return (build_arrow_buffer, value.address, value.size) if is_buffer else None
+
+
+ADAPTER = LibraryAdapter(
+    stable_reducers={"pyarrow.lib:Array": _reduce_arrow_array},
+    stable_reducers_0_4={"pyarrow.lib:Array": _reduce_arrow_array},
+    stable_classes=True,
+    traits={
+        "view": [
+            *("Array", "Buffer", "ChunkedArray", "DataType", "Dataset"),
+            *("Field", "Scalar", "Schema", "Tensor", "_Tabular"),
+        ]
+    },
+    is_buffer_type=_is_buffer_type,
+    list_buffers=_list_buffers,
+    describe_buffer=_describe_buffer,
+)
+
+keep_stored_names(__name__)

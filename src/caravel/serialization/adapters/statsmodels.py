@@ -1,0 +1,7 @@
+"""statsmodels: fitted models."""
+
+from caravel.serialization.adapters.interface import LibraryAdapter
+
+ADAPTER = LibraryAdapter(
+    has_unstable_arrays=True,
+)
