@@ -50,10 +50,10 @@ class MixedCluster:
         command, environment = [sys.executable, "-c", script], self._build_environment(version)
         return subprocess.check_output([*command, *arguments], env=environment, text=True).strip()
 
-    def start_workers(self, *versions):
+    def start_workers(self, *versions, options=()):
         for version in versions:
             environment = self._build_environment(version)
-            command = [sys.executable, "-m", "caravel", "worker", "--slots=1"]
+            command = [sys.executable, "-m", "caravel", "worker", "--slots=1", *options]
             directory = tempfile.mkdtemp(dir=self._directory)
             self._workers.append(
                 worker := subprocess.Popen(command, env=environment, cwd=directory)
@@ -125,3 +125,26 @@ def test_retry_has_the_outputs_of_one_version(mixed_cluster, tmp_path):
         assert names == {"caldera-indices 2.2.3 (was 2.2.1)"}
         with pytest.raises(caravel.IncompatibleVersionError, match="checkpoint 'get_version'"):
             client.get_run(checkpointed_run_id).retry()
+
+
+POOL_SCRIPT = """
+import caravel, crop_index
+@caravel.task(retries=0)
+def get_version(*versions):
+    return [*versions, crop_index.VERSION]
+@caravel.task
+def plan_tasks():
+    return get_version.options(pool="large").bind(get_version.bind())
+client = caravel.connect()
+node = get_version.bind(get_version.options(pool="gpu").bind())
+run = client.submit([node, plan_tasks.bind()])
+print(run.result(), client.submit(node, reuse=run).get_info().reused_count > 0)
+"""
+
+
+def test_each_pool_of_a_run_keeps_its_own_build(mixed_cluster):
+    mixed_cluster.start_workers("2.0.1")
+    mixed_cluster.start_workers("2.0.2", options=["--pool=gpu"])
+    mixed_cluster.start_workers("2.0.3", options=["--pool=large"])
+    expected = "[[['2.0.2'], '2.0.1'], [['2.0.1'], '2.0.3']] True"
+    assert mixed_cluster.run_client("2.0.0", POOL_SCRIPT) == expected

@@ -24,6 +24,7 @@ from caravel.serialization.outputs import SerializedOutput, reproduce_output, se
 from caravel.serialization.parts.loading import ItemLoader
 from caravel.serialization.randomness.random_seeds import task_seeder
 from caravel.serialization.shared_state import isolate_shared_state
+from caravel.serialization.task_state.deferred_setups import run_setups_locally
 from caravel.serialization.task_state.live_state import isolate_state
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.references import ReferenceCollector
@@ -144,6 +145,7 @@ class TaskReplay:
         blobs = self._stored.blobs
         function, environment = self._load_function(task.template_index)
         with isolate_state(), enter_environment(environment):
+            run_setups_locally(environment.setups, function)
             function.import_modules()
             call = function.prepare_call()
             with ClassScope():

@@ -131,6 +131,11 @@ def _select_imports(
     imports.package_versions = first_template.package_versions
     imports.package_requirements = first_template.package_requirements
     imports.package_lock = first_template.package_lock
+    packages = {
+        (x.get_selector(), x.package_versions, x.package_lock): None
+        for x in source.templates.values()
+    }
+    imports.selector_packages = list(packages) if len(packages) > 1 else []
     has_executed_tasks = len(reused_outputs) + len(digests) < len(task_indices)
     if has_executed_tasks and any(task.parent_index is not None for task in source.tasks.values()):
         covered_indices = _list_covered_tasks(source, reused_outputs.values())

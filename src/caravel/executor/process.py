@@ -88,7 +88,7 @@ class Executor:
         self._requests = TaskRequests(self._channel)
         self._reader = InputReader(arena_descriptor)
         self._writer = OutputWriter(arena_descriptor)
-        self.functions = FunctionCache(self._reader.copy_data)
+        self.functions = FunctionCache(self._reader.copy_data, self.heap.reset_size_limit)
         self._arguments = ArgumentCache(self.heap.growth_limit // 2)
         self._standard_streams = sys.stdout, sys.stderr
         self._standard_input = sys.stdin

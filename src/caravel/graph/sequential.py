@@ -26,6 +26,7 @@ from caravel.serialization.randomness.random_seeds import task_seeder
 from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.constants import ConstantTable
+from caravel.serialization.task_state.deferred_setups import run_setups_locally
 from caravel.serialization.task_state.live_state import (
     excluded_threads,
     get_active_state,
@@ -166,6 +167,7 @@ def _collect_stored_names(capture: FunctionCapture) -> set[str] | None:
 def _create_function(data: bytes, capture: FunctionCapture) -> PrivateFunction:
     function = PrivateFunction(data)
     function.set_literals([item.data for item in capture.literals])
+    run_setups_locally(setups.entries.values(), function)
     return function
 
 

@@ -12,6 +12,9 @@ USER_KEY_SIZE = 8  # A prefix of `client_key` that depends only on the user.
 RANDOM_SEEDS_SIZE = 24
 GENERATOR_SEED_SIZE = 8
 
+WorkerSelector = tuple[str | None, Resources]
+"""A task's `pool` and `resources`. Tasks with equal ones share groups and package versions."""
+
 
 class ConcurrencyLimit(FrozenRecord, frozen=True):
     function: str  # The tasks of a run with the same value are counted together.
@@ -44,6 +47,9 @@ class TaskTemplate(FrozenRecord, frozen=True):
     package_lock: str = ""  # Set by `LockPackages`. See `package_locks`.
     allows_failure: bool = False  # After its last attempt, its output is a `caravel.TaskFailure`.
     item_readers: ItemReaders | None = None
+
+    def get_selector(self) -> WorkerSelector:
+        return self.pool, self.resources
 
     def build_need(self, run_pool: str) -> Need:
         return Need(self.pool or run_pool, self.resources, self.cpu_count, self.memory_size)

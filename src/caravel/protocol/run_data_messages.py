@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.output_forms import Remainder
-from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.plan import TaskTemplate, WorkerSelector
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import OutputReference
 
@@ -42,6 +42,8 @@ class RunImports(Record):
     is_required: bool = False  # The leader refuses the run if it cannot take `reused_outputs`.
     package_requirements: tuple[str, ...] = ()  # These two are those of the reused run.
     package_lock: str = ""
+    # Its versions and lock for each selector. The fields above stand for any other selector.
+    selector_packages: list[tuple[WorkerSelector, str, str]] = []
 
     def list_outputs(self) -> list[ImportedOutput]:
         candidates = (output for outputs in self.reuse_table.values() for output in outputs)

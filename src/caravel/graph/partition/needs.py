@@ -15,7 +15,7 @@ def partition_by_need(
 ) -> list[int]:
     """Return each task's group. No group has tasks with different pools or resources."""
     slot_counts = [templates[index].cpu_count for index in template_indices]
-    keys = [(template.pool, template.resources) for template in templates]
+    keys = [template.get_selector() for template in templates]
     if set(keys) == {(None, ())}:
         return partition_graph(input_indices, successor_indices, slot_counts)
     subgraphs: dict[object, list[int]] = {}

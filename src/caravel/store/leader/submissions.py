@@ -35,7 +35,7 @@ from caravel.protocol.package_versions import (
     pin_reused_versions,
     remove_digests,
 )
-from caravel.protocol.plan import USER_KEY_SIZE, Plan, TaskTemplate
+from caravel.protocol.plan import USER_KEY_SIZE, Plan, TaskTemplate, WorkerSelector
 from caravel.protocol.plan_validation import validate_plan
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.run_data_limits import MAX_RERUN_REASON_COUNT
@@ -43,7 +43,6 @@ from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.shard_map import IDEMPOTENCY_SHARD_INDEX
 from caravel.protocol.usage_messages import ListUsage
 from caravel.protocol.versions import PYTHON_VERSION
-from caravel.protocol.worker_messages import Register
 from caravel.raft.node import RaftNode
 from caravel.store.commands import AddRetry, AddRun
 from caravel.store.leader.admission import AdmissionControl
@@ -58,6 +57,7 @@ from caravel.store.leader.package_selection import (
 )
 from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.permissions import require_owner
+from caravel.store.leader.pool_packages import index_templates, list_selected_workers
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
 from caravel.store.runs.record import RunHeader, RunRecord, encode_record
 from caravel.store.runs.retry_records import (
@@ -130,19 +130,21 @@ class RunSubmissions:
             ):
                 await asyncio.sleep(WORKER_POLL_INTERVAL_S)
             plan.python_version = get_minor_version(request.python_version)
-            versions = await self._check_workers(plan, header.pool, request)
-            change, lock = None, ""
-            if request.imports is not None and header.reuse_of:
-                versions, change, lock = _compare_reused_packages(
-                    versions, request, request.imports
-                )
+            packages, change = {}, None
+            for selector in index_templates(plan.templates):
+                versions = await self._check_workers(plan, header.pool, request, selector)
+                packages[selector] = versions, ""
+                if request.imports is not None and header.reuse_of:
+                    versions, name, lock = _compare_reused_packages(
+                        versions, request, request.imports, selector
+                    )
+                    packages[selector], change = (versions, lock), change or name
             plan.templates = _replace_template_fields(
                 plan,
+                packages,
                 requires_isolation=bool(principal.credential_id),
                 client_key=_compute_client_key(principal, user, request.client_id),
-                package_versions=versions,
                 package_requirements=requirements,
-                package_lock=lock,
             )
             operation = AddRun(header, plan, 0, request.receipts, key, fingerprint)
             if _check_operation_size(operation, MAX_OPERATION_SIZE) > MAX_INLINE_VALIDATION_SIZE:
@@ -217,16 +219,17 @@ class RunSubmissions:
             reuse_of=None,
             rerun_reasons=[],
         )
-        versions = await self._select_retry_versions(record.plan, header.pool)
-        change = find_unsatisfied_package(record.plan.templates[0].package_versions, versions)
+        packages, change = {}, None
+        for selector, template in index_templates(record.plan.templates).items():
+            versions = await self._select_retry_versions(record.plan, header.pool, template)
+            name = find_unsatisfied_package(template.package_versions, versions)
+            packages[selector] = versions, "" if name else template.package_lock
+            change = change or name
         if change:
             header.rerun_reasons = [RerunReason("", "package", change, record.plan.task_count, 0)]
         # A retry has its own executors: their state may be what failed the run.
         client_key = _compute_client_key(principal, header.user, new_run_id.encode())
-        lock = "" if change else record.plan.templates[0].package_lock
-        templates = _replace_template_fields(
-            record.plan, client_key=client_key, package_versions=versions, package_lock=lock
-        )
+        templates = _replace_template_fields(record.plan, packages, client_key=client_key)
         plan = msgspec.structs.replace(record.plan, templates=templates)
         record = msgspec.structs.replace(record, plan=plan)
 
@@ -308,31 +311,16 @@ class RunSubmissions:
                     f"{field} has length={len(text)}, over max_name_length={limits.MAX_NAME_LENGTH}"
                 )
 
-    def _list_workers(self, plan: Plan, pool: str) -> list[Register]:
-        return [
-            registration
-            for session in self._registry.sessions.values()
-            if (registration := session.registration).pool == pool
-            and registration.python_version == plan.python_version
-            and not session.heartbeat.is_draining
-        ]
-
-    def _select_versions(
-        self, client_versions: str, plan: Plan, pool: str, requirements: tuple[str, ...] = ()
-    ) -> str:
-        workers = self._list_workers(plan, pool)
-        return select_run_versions(client_versions, requirements, workers, self._has_all_workers())
-
-    async def _select_retry_versions(self, plan: Plan, pool: str) -> str:
+    async def _select_retry_versions(self, plan: Plan, pool: str, template: TaskTemplate) -> str:
         """Keep the builds of the failed run, unless no worker has them or installs packages."""
-        run_versions = plan.templates[0].package_versions
+        run_versions, selector = template.package_versions, template.get_selector()
         while (
-            not plan.templates[0].package_requirements
-            and (workers := self._list_workers(plan, pool))
-            and not any(can_provide_packages(worker, plan.templates[0]) for worker in workers)
+            not template.package_requirements
+            and (workers := list_selected_workers(self._registry, plan, pool, selector))
+            and not any(can_provide_packages(worker, template) for worker in workers)
         ):
             if self._has_all_workers() and time.monotonic() >= self._worker_return_deadline:
-                return self._select_versions(remove_digests(run_versions), plan, pool)
+                return select_run_versions(remove_digests(run_versions), (), workers, True)
             await asyncio.sleep(WORKER_POLL_INTERVAL_S)
         return run_versions
 
@@ -340,13 +328,18 @@ class RunSubmissions:
         """Return False while the workers of the previous leader are still connecting."""
         return len(self._registry.sessions) >= self._registry.previous_worker_count
 
-    async def _check_workers(self, plan: Plan, pool: str, request: SubmitRun) -> str:
-        """Return the run's package versions, or raise if no worker can execute it."""
+    async def _check_workers(
+        self, plan: Plan, pool: str, request: SubmitRun, selector: WorkerSelector = (None, ())
+    ) -> str:
+        """Return the package versions for `selector`, or raise if no worker can execute the run."""
 
         def select_versions() -> str:
             self._check_python_version(request.python_version)
             check_needs(plan, pool, self._registry, self._state)
-            return self._select_versions(request.package_versions, plan, pool, request.requirements)
+            workers = list_selected_workers(self._registry, plan, pool, selector)
+            return select_run_versions(
+                request.package_versions, request.requirements, workers, self._has_all_workers()
+            )
 
         return await self._wait_for_workers(select_versions)
 
@@ -374,10 +367,13 @@ class RunSubmissions:
 
 
 def _compare_reused_packages(
-    versions: str, request: SubmitRun, imports: RunImports
+    versions: str, request: SubmitRun, imports: RunImports, selector: WorkerSelector
 ) -> tuple[str, str | None, str]:
     """Return the run's versions, the package that prevents any reuse, and the run's first lock."""
-    reused_versions, lock = imports.package_versions, imports.package_lock
+    reused_versions, lock = next(
+        (item[1:] for item in imports.selector_packages if item[0] == selector),
+        (imports.package_versions, imports.package_lock),
+    )
     if len(lock) > 2 * MAX_LOCK_LENGTH:  # Its digests add to a resolution's length.
         raise InvalidArgumentError(f"the reused run's package_lock has length={len(lock)}")
     versions = pin_reused_versions(versions, request.package_versions, reused_versions)
@@ -408,8 +404,16 @@ def _compute_client_key(principal: Principal, user: str, client_id: bytes) -> by
     return user_key + hashlib.blake2b(identity, digest_size=12).digest() if client_id else b""
 
 
-def _replace_template_fields(plan: Plan, **fields: object) -> list[TaskTemplate]:
-    return [msgspec.structs.replace(template, **fields) for template in plan.templates]
+def _replace_template_fields(
+    plan: Plan, packages: dict[WorkerSelector, tuple[str, str]], **fields: object
+) -> list[TaskTemplate]:
+    """`packages` has the versions and the lock of each selector."""
+    templates = []
+    for template in plan.templates:
+        versions, lock = packages[template.get_selector()]
+        fields.update(package_versions=versions, package_lock=lock)
+        templates.append(msgspec.structs.replace(template, **fields))
+    return templates
 
 
 def _check_operation_size(operation: AddRun | AddRetry, max_run_size: int) -> int:

@@ -53,6 +53,7 @@ from caravel.store.leader.log_budgets import LogBudgets
 from caravel.store.leader.need_checks import check_returned_needs
 from caravel.store.leader.needs import NeedRouter
 from caravel.store.leader.offers import TaskOffers
+from caravel.store.leader.pool_packages import select_returned_versions
 from caravel.store.leader.restore_planner import RestorePlanner
 from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
@@ -306,6 +307,9 @@ class WorkerGateway:
                         run := self._state.table.runs.get(message.run_id)
                     ):
                         check_returned_needs(graph, run.record, self.registry, self._state)
+                        if 0 <= message.task_index < len(run.record.outputs):
+                            parent = run.get_template(message.task_index)
+                            select_returned_versions(graph, run, parent, self.registry)
                         excess = self.describe_excess(message.run_id, graph.plan)
                         graph.unmet_need = graph.unmet_need or excess
                 elif type(message) is FailAttempt:

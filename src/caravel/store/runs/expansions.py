@@ -172,15 +172,19 @@ def _convert_graph(
 
 
 def _add_template(run: ActiveRun, template: TaskTemplate, parent: TaskTemplate) -> int:
+    peer, selector = parent, template.get_selector()
+    if selector != parent.get_selector():  # The leader has set the versions of a new selector.
+        first = replace(template, package_lock="")
+        peer = next((item for item in run.templates if item.get_selector() == selector), first)
     # User code built `template`, so it cannot choose the fields that the leader sets.
     template = replace(
         template,
         environment_blob_id=template.environment_blob_id or parent.environment_blob_id,
         requires_isolation=parent.requires_isolation,
         client_key=parent.client_key,
-        package_versions=parent.package_versions,
+        package_versions=peer.package_versions,
         package_requirements=parent.package_requirements,
-        package_lock=parent.package_lock,
+        package_lock=peer.package_lock,
         is_checkpoint=template.is_checkpoint or template.name in run.record.checkpointed_names,
     )
     template_index = run.template_indices.setdefault(template, len(run.templates))

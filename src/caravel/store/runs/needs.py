@@ -13,10 +13,6 @@ def is_mixed(templates: Iterable[TaskTemplate]) -> bool:
     return any(template.pool or template.resources for template in templates)
 
 
-def has_equal_workers(first: TaskTemplate, second: TaskTemplate) -> bool:
-    return first.pool == second.pool and first.resources == second.resources
-
-
 def find_need(run: ActiveRun, task_index: int) -> Need:
     return run.get_template(task_index).build_need(run.record.header.pool)
 

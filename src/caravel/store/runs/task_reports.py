@@ -89,6 +89,8 @@ def _redact_template(template: TaskTemplate) -> TaskTemplate:
         package_versions=template.package_versions,
         package_requirements=template.package_requirements,
         package_lock=template.package_lock,
+        pool=template.pool,
+        resources=template.resources,
     )
 
 

@@ -15,7 +15,8 @@ from caravel.store.runs.run import ActiveRun
 
 def pin_package_versions(run: ActiveRun, command: CommitTask) -> TaskFailure | None:
     """Return a decline if an earlier commit has pinned other versions than those of `command`."""
-    run_versions = parse_package_versions(run.get_template(command.task_index).package_versions)
+    template = run.get_template(command.task_index)
+    run_versions = parse_package_versions(template.package_versions)
     used_versions = parse_package_versions(command.output.package_versions)
     for name, version in used_versions.items():
         if not satisfies_version(version, run_versions.get(name, version)):
@@ -26,6 +27,11 @@ def pin_package_versions(run: ActiveRun, command: CommitTask) -> TaskFailure | N
             return TaskFailure("declined", IncompatibleVersionError.__name__, message)
     if (versions := {**run_versions, **used_versions}) != run_versions:
         text = format_package_versions(versions)
-        run.templates[:] = [replace(template, package_versions=text) for template in run.templates]
+        run.templates[:] = [
+            replace(item, package_versions=text)
+            if item.get_selector() == template.get_selector()
+            else item
+            for item in run.templates
+        ]
         vars(run).pop("template_indices", None)
     return None

@@ -13,7 +13,6 @@ from caravel.protocol.limits import MAX_NARROW_DEGREE, MIB
 from caravel.protocol.placement import LINK_WEIGHT, InputSummary
 from caravel.protocol.tasks import OutputReference, TaskSpec
 from caravel.store.leader.hints.groups import RunGroups
-from caravel.store.runs.needs import has_equal_workers
 from caravel.store.runs.run import ActiveRun
 
 # A narrow join with fewer bytes fetches them sooner than it could move to a collector.
@@ -85,7 +84,7 @@ class RunHomes:
                     and successor not in self.collectors
                     and (outputs := self.list_remote_inputs(successor, worker_id))
                     and self.find_home(successor) in (worker_id, None)
-                    and has_equal_workers(spec.template, run.get_template(successor))
+                    and spec.template.get_selector() == run.get_template(successor).get_selector()
                 ):
                     spec.sibling_outputs += outputs
             elif pending_count and not spec.successor_probability:
