@@ -3,7 +3,7 @@
 Usage: python examples/segment_tiles.py DIRECTORY [--tile-count N] [--tile-size N]
 
 It writes synthetic tiles, trains the network in one run, and segments the tiles in a second.
-Only the workers of the pool `gpu` import PyTorch.
+Only the workers of the pool `gpu` need PyTorch.
 """
 
 import argparse
