@@ -88,6 +88,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [short-task-cost](short-task-cost.md): Skipping an executor's resets around pure calls.
 - [idle-memory](idle-memory.md): The memory of spawners and free arena pages, and a cluster's first run.
 - [density](density.md): The CPU time of a task on one machine.
+- [package-environments](package-environments.md): Each run's own packages, as a directory in front of the worker's.
 - [executor-templates](executor-templates.md): One executor per client.
 - [executor-cost](executor-cost.md): The cost of a fork and of a task. *Partly superseded* by executor-start.
 - [task-isolation](task-isolation.md): Hiding the cluster secret.

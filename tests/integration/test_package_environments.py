@@ -2,6 +2,7 @@ import contextlib
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -227,6 +228,47 @@ def test_tasks_cannot_change_an_environment(index, cluster, client):
         )
         assert user_client.submit(node, requirements=["shared"]).result(timeout=120) == []
     assert pending_run.result(timeout=120) == "1.0"
+
+
+def test_tasks_move_from_a_worker_whose_build_hangs(index, cluster, client, tmp_path):
+    index.publish_wheel("uneven", "1.0")
+    options = {"requirements": ["uneven==1.0"], "pool": "uneven"}
+    cluster.add_worker(pool="uneven", install_packages=True)
+    assert client.submit(read_version.bind("uneven"), **options).result(timeout=120) == "1.0"
+
+    @caravel.task(retries=0)
+    def read_version_after_download(_index):
+        wait_until((tmp_path / "downloading").exists, 120)
+        return __import__("uneven").VERSION
+
+    worker_options = "--install-packages", "--pool=uneven", f"--directory={tmp_path}"
+    with run_worker(cluster, *worker_options), index.hold_downloads("uneven"):
+        wait_until(lambda: sum(item.pool == "uneven" for item in list_workers(cluster)) == 2)
+        run = client.submit(read_version_after_download.map(range(8)), **options)
+        index.wait_for_downloads("uneven", 2)
+        (tmp_path / "downloading").touch()
+        assert run.result(timeout=120) == ["1.0"] * 8
+
+
+def test_failed_install_is_no_allowed_failure(client):
+    node = read_version.options(allow_failure=True).bind("os")
+    assert "absent was not found" in get_failure(client.submit(node, requirements=["absent"]))
+
+
+def test_tasks_with_resources_get_the_environment(index, cluster, client):
+    index.publish_wheel("models", "1.0")
+    cluster.add_worker(pool="licensed", resources={"license": 1}, install_packages=True)
+    licensed = read_version.options(pool="licensed", resources={"license": 1})
+    nodes = [licensed.bind("models", read_version.bind("models")) for _ in range(4)]
+    assert client.submit(nodes, requirements=["models"]).result(timeout=120) == ["1.0"] * 4
+
+
+def test_example_of_the_docs(index, tmp_path):
+    source = "def naturalsize(byte_count):\n    return f'{byte_count / 1e6} MB'"
+    index.publish_wheel("humanize", "4.11.0", files={"humanize/__init__.py": source})
+    text = (Path(__file__).parents[2] / "docs" / "packages.md").read_text()
+    (path := tmp_path / "page.py").write_text(text.split("```python")[1].split("```")[0])
+    assert subprocess.check_output([sys.executable, path], text=True) == "3.0 MB\n"
 
 
 def test_bad_requirements_are_refused_before_the_run_is_saved(cluster, client):
