@@ -90,3 +90,16 @@ copies, so the search for slot holders found none; its cost at peak load was not
 - The migration of 450,000 runs took 0.33 to 0.39 s at startup. Counting them took 28 s without pauses, so expect a minute. Larger runs take longer.
 - The accounting is not free: 0.32 µs per task on each replica, once, when the run ends. That is 1.9 ms for 6,000 tasks.
 - 200 empty tasks took 26 ms without a limit, 74 ms with `max_concurrency=4` and 184 ms with 1: a log round per task and permit.
+
+## Attempts that commit nothing
+
+The record had only their total time, and a failure did not count the attempts that it stopped: four tasks of which one raised after 12 s showed 12 s instead of 48.
+The total was spread over the run, queueing included, so a waiting run's report named the wrong user. The record now has each such attempt's start and duration.
+
+| How to learn what a failure stops | Verdict |
+|---|---|
+| The workers report after the run's end | The history's totals for a past period would change. |
+| The last heartbeats | They are up to 0.7 s old, omit short tasks and name no task. |
+| The leader asks the owners before it logs a failure that may be final | Chosen. A cancellation already does that. It delays that failure by a round trip, and by at most 0.25 s. |
+
+The query is shared by a run's failures, or a thousand failing tasks would each ask a thousand workers. A run that fails through a lost worker or output still omits its other attempts.
