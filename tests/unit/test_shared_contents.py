@@ -132,7 +132,7 @@ def test_kept_arguments_have_a_bounded_size(monkeypatch):
     arrays = [np.full(2 * MIB, index, "u1") for index in range(4)]
     for array in arrays * 2:
         snapshot_argument(array)
-    assert sum(len(data) for _, data in repeated_literals._entries.values()) // MIB == 4
+    assert sum(len(x.data) for _, x in repeated_literals._entries.values() if x) // MIB == 4
 
 
 def test_large_buffers_are_joined_as_by_the_bytes_method():

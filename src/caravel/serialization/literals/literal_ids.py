@@ -2,6 +2,7 @@
 
 import functools
 import os
+import weakref
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,6 +17,17 @@ _SIZE_PER_THREAD = 8 * MIB
 _SEED = int.from_bytes(os.urandom(8))
 
 
+class KeptLiteral:
+    """While it exists, the key of `data` is computed only once."""
+
+    def __init__(self, data: bytes) -> None:
+        self.data, self.key = data, compute_literal_key(data)
+        _kept_literals[id(data)] = self
+
+
+_kept_literals = weakref.WeakValueDictionary[int, KeptLiteral]()  # By the `id` of their data.
+
+
 def compute_literal_ids(blobs: Sequence[bytes]) -> list[BlobId]:
     """SHA-256 releases the GIL, so large blobs are hashed in parallel."""
     thread_count = min(sum(map(len, blobs)) // _SIZE_PER_THREAD, len(blobs), _MAX_THREAD_COUNT)
@@ -27,7 +39,10 @@ def compute_literal_ids(blobs: Sequence[bytes]) -> list[BlobId]:
 
 def compute_literal_key(data: bytes) -> bytes:
     """Return bytes that only equal literals share in this process. They are fast to hash."""
-    return data if len(data) <= MAX_PACKED_LITERAL_SIZE else xxhash.xxh3_128_digest(data, _SEED)
+    if len(data) <= MAX_PACKED_LITERAL_SIZE:
+        return data
+    kept = _kept_literals.get(id(data))
+    return kept.key if kept else xxhash.xxh3_128_digest(data, _SEED)
 
 
 def compute_literal_id(data: bytes) -> BlobId:

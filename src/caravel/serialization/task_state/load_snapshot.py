@@ -6,6 +6,7 @@ import sys
 from typing import Any
 
 from caravel.serialization.task_state.buffers import find_memory_owner, private_mappings
+from caravel.serialization.task_state.library_caches import LibraryCaches
 from caravel.serialization.task_state.snapshot import StateSnapshot
 
 
@@ -18,6 +19,22 @@ class LoadSnapshot(StateSnapshot):
     @functools.cached_property
     def _mapping_ids(self) -> set[int]:
         return set()
+
+    @functools.cached_property
+    def _caches(self) -> LibraryCaches:
+        return LibraryCaches()
+
+    def is_current(self) -> bool:
+        self._caches.reset_caches()
+        return super().is_current()
+
+    def _add_object(self, value: Any) -> list[Any]:
+        self._caches.add_object(value)
+        return super()._add_object(value)
+
+    def _list_paged_containers(self) -> list[Any]:
+        """A dict's version tag advances although its cache is reset."""
+        return [] if self._caches.has_objects else super()._list_paged_containers()
 
     def _add_array_content(self, array: Any) -> None:
         owner = find_memory_owner(array)

@@ -10,7 +10,6 @@ import gc
 import itertools
 import operator
 import struct
-import sys
 import threading
 import types
 from collections.abc import Callable, Collection, Iterable, Sized
@@ -37,6 +36,13 @@ from caravel.serialization.pickling.reducers import (
     is_process_singleton,
 )
 from caravel.serialization.task_state.buffers import find_memory_owner, get_array_monitor, is_array
+from caravel.serialization.task_state.container_pages import (
+    ContainerPages,
+    find_table_range,
+    get_header_range,
+    has_own_table,
+    view_memory,
+)
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.state_reducers import has_default_pickling
@@ -77,7 +83,9 @@ _ROW_TYPES = frozenset({dict, list, tuple})
 _TUPLE_ITEMS_OFFSET = tuple.__basicsize__
 # From `fill` to `finger`, the index at which the next `pop` starts its search.
 _SET_HEADER_SIZE = 6 * ctypes.sizeof(ctypes.c_void_p)
-_HAS_DICT_VERSION_TAG = sys.version_info < (3, 14)  # PEP 509: each change of a dict advances it.
+# Moving this many containers to `ContainerPages` costs about as much as the earlier comparisons.
+_MIN_PAGED_CONTAINER_COUNT = 2048
+_COMPARISON_COUNT_BEFORE_PAGING = 4
 # `PyArrayObject_fields`: `data`, `nd`, `dimensions`, `strides`, `base`, `descr` and `flags`.
 _ARRAY_HEADER = struct.Struct("PiPPPPi")
 
@@ -104,9 +112,38 @@ class Comparison:
         self._table_items: list[object] = []  # Keeps the addresses in `_region_copies` in use.
         self._getters: list[Callable[[], object]] = []
         self._fingerprints: list[object] = []
+        self._comparison_count = 0
         self.record_references()
 
     def is_current(self) -> bool:
+        if len(self._objects) < _MIN_PAGED_CONTAINER_COUNT:
+            return self._compare_state()
+        self._comparison_count += 1
+        is_due = self._comparison_count == _COMPARISON_COUNT_BEFORE_PAGING
+        # The pages may be read only after a change, so the comparison follows their copy.
+        paged_copy = self._build_paged_copy() if is_due else None
+        if (is_current := self._compare_state()) and paged_copy:
+            vars(self).update(vars(paged_copy))
+        return is_current
+
+    def _list_paged_containers(self) -> list[Any]:
+        return list(filter(has_own_table, self._objects))
+
+    def _build_paged_copy(self) -> "Comparison | None":
+        if len(containers := self._list_paged_containers()) < _MIN_PAGED_CONTAINER_COUNT:
+            return None
+        paged_ids, other = set(map(id, containers)), copy.copy(self)
+        other._getters = [ContainerPages(containers).is_current, *self._getters]
+        other._fingerprints = [True, *self._fingerprints]
+        other._table_items = [*self._table_items, containers, self._references]
+        other._objects = [item for item in self._objects if id(item) not in paged_ids]
+        other._dicts = [item for item in self._dicts if id(item) not in paged_ids]
+        other._containers = [item for item in self._containers if id(item) not in paged_ids]
+        other._lengths = list(map(len, other._containers))
+        other.record_references()
+        return other
+
+    def _compare_state(self) -> bool:
         references = self._list_references()
         return (
             len(references) == len(self._references)
@@ -179,21 +216,11 @@ class Comparison:
 
     def _add_table(self, container: Any) -> None:
         """Compare CPython's table of item pointers as memory, which is 50 times faster."""
-        pointer_size = ctypes.sizeof(ctypes.c_void_p)
-        header_address = id(container) + object.__basicsize__
-        header_size = type(container).__basicsize__ - object.__basicsize__
-        if type(container) is list:  # `ob_size`, then `ob_item`.
-            offset, size = pointer_size, len(container) * pointer_size
-        else:  # `ma_used`, a tag, then `ma_keys`.
-            offset, size = pointer_size + 8, container.__sizeof__() - dict.__basicsize__
-        table_address = ctypes.c_size_t.from_address(header_address + offset).value
-        regions = (header_address, header_size), (table_address, size)
-        has_version_tag = _HAS_DICT_VERSION_TAG and type(container) is dict
-        for address, region_size in regions[:1] if has_version_tag else regions:
-            self._add_region(address, region_size)
+        for start, stop in filter(None, (get_header_range(container), find_table_range(container))):
+            self._add_region(start, stop - start)
 
     def _add_region(self, address: int, size: int) -> None:
-        region = memoryview((ctypes.c_char * size).from_address(address))
+        region = view_memory(address, address + size)
         self._regions.append(region)
         self._region_copies.append(bytes(region))
 
