@@ -24,7 +24,10 @@ def read_tree(index):
 
 
 def measure_relay():
-    with caravel.LocalCluster(workers=12, slots=1, shards=1) as cluster, cluster.connect() as client:
+    with (
+        caravel.LocalCluster(workers=12, slots=1, shards=1) as cluster,
+        cluster.connect() as client,
+    ):
         client.submit(read_model.map(range(24), model=np.arange(24))).result()
         model, start_s = np.arange(7_500_000), time.monotonic()
         assert client.submit(read_model.map(range(24), model=model)).result() == list(range(24))
