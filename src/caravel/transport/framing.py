@@ -77,15 +77,17 @@ class FrameEncoder:
 class FrameDecoder:
     """Turns a byte stream, split at any offsets, into messages of `message_type`."""
 
-    __slots__ = ("_decode", "_partial_frame", "max_size")
+    __slots__ = ("_decode", "_missing_size", "_partial_size", "_parts", "max_size")
 
     def __init__(self, message_type: Any) -> None:
         self._decode = get_decoder(message_type).decode
-        self._partial_frame = bytearray()
+        # Of an incomplete frame. One join copies less than a buffer that grows with each read.
+        self._parts: list[bytes] = []
+        self._partial_size = self._missing_size = 0
         self.max_size = MAX_FRAME_SIZE
 
     def get_partial_frame_size(self) -> int:
-        return len(self._partial_frame)
+        return self._partial_size
 
     def decode_messages(self, data: bytes) -> list[Any]:
         """Return the messages that `data` completes. The stream is unusable after `FrameError`."""
@@ -93,7 +95,7 @@ class FrameDecoder:
             # Most reads are one frame. For a short one, a copy is cheaper than a memoryview.
             if (
                 len(data) > _LENGTH_SIZE
-                and not self._partial_frame
+                and not self._parts
                 and _unpack_length(data)[0] == len(data) - _LENGTH_SIZE
             ):
                 frame = data if len(data) <= _MAX_COPIED_FRAME_SIZE else memoryview(data)
@@ -105,12 +107,13 @@ class FrameDecoder:
             raise FrameError(f"cannot decode a frame: {error}") from error
 
     def _decode_frames(self, data: bytes) -> list[Any]:
-        stream: bytes | bytearray = data
-        if self._partial_frame:
-            self._partial_frame += data
-            stream = self._partial_frame
+        if len(data) < self._missing_size:
+            self._add_part(data, self._missing_size - len(data))
+            return []
+        stream = b"".join([*self._parts, data]) if self._parts else data
+        self._parts, self._partial_size, self._missing_size = [], 0, 0
         messages: list[Any] = []
-        offset, size = 0, len(stream)
+        offset, end, size = 0, 0, len(stream)
         while size - offset >= _LENGTH_SIZE:
             (body_size,) = _unpack_length(stream, offset)
             if body_size > self.max_size + BATCH_SIZE:
@@ -120,10 +123,15 @@ class FrameDecoder:
                 break
             messages += self._decode(memoryview(stream)[offset + _LENGTH_SIZE : end])
             offset = end
-        # A decoded memoryview field refers to `stream`, so a consumed buffer is never reused.
-        if stream is data:
-            if offset < size:
-                self._partial_frame += memoryview(data)[offset:]
-        elif offset:
-            self._partial_frame = self._partial_frame[offset:]
+        if offset < size:
+            self._add_part(stream[offset:], max(end - size, 0))
         return messages
+
+    def _add_part(self, data: bytes, missing_size: int) -> None:
+        part = bytes(data)
+        # Without this, a peer that sends single bytes would cost an object for each.
+        if self._parts and len(self._parts[-1]) < _MAX_COPIED_FRAME_SIZE:
+            part = self._parts.pop() + part
+        self._parts.append(part)
+        self._partial_size += len(data)
+        self._missing_size = missing_size

@@ -20,6 +20,7 @@ logger = logging.getLogger(__name__)
 
 _LENGTH_SIZE = 2
 _NONCE_SIZE = 12
+_MAX_COPIED_SIZE = 4096  # For a short read, a copy is cheaper than a memoryview.
 _REKEY_NONCE = bytes(4) + b"\xff" * 8
 
 
@@ -44,7 +45,7 @@ class NoiseTransport(asyncio.Protocol):
         )
         self._is_initiator = is_initiator
         self._unsent_data = b""  # Written during the handshake.
-        self._partial_message = b""
+        self._partial_message = bytearray()
         self._sent_count = self._received_count = 0
         self._error: Exception | None = None
 
@@ -72,15 +73,20 @@ class NoiseTransport(asyncio.Protocol):
         if self._handshake is not None:
             self._unsent_data += data
         elif len(data) <= noise.MAX_PAYLOAD_SIZE:
-            self._transport.write(self._encrypt_message(data))
+            self._transport.write(_add_length(self._encrypt_message(data)))
         else:
             view, size = memoryview(data), noise.MAX_PAYLOAD_SIZE
-            payloads = [view[start : start + size] for start in range(0, len(view), size)]
-            self._transport.writelines(list(map(self._encrypt_message, payloads)))
+            parts = []
+            for start in range(0, len(view), size):
+                message = self._encrypt_message(view[start : start + size])
+                parts += [len(message).to_bytes(_LENGTH_SIZE), message]
+            self._transport.writelines(parts)
 
-    def data_received(self, data: bytes) -> None:
-        if self._partial_message:
-            data, self._partial_message = self._partial_message + data, b""
+    def data_received(self, data: bytes | memoryview) -> None:
+        if len(data) > _MAX_COPIED_SIZE:
+            data = memoryview(data)
+        while self._partial_message and data:
+            data = self._extend_partial_message(data)
         start, size = 0, len(data)
         while size - start >= _LENGTH_SIZE and not self.is_closing():
             end = start + _LENGTH_SIZE + (data[start] << 8 | data[start + 1])
@@ -88,7 +94,7 @@ class NoiseTransport(asyncio.Protocol):
                 break
             message, start = data[start + _LENGTH_SIZE : end], end
             if self._handshake is not None:
-                self._finish_handshake(self._handshake, message)
+                self._finish_handshake(self._handshake, bytes(message))
                 continue
             count = self._received_count
             try:
@@ -102,7 +108,19 @@ class NoiseTransport(asyncio.Protocol):
                 self._receiving_cipher = _replace_key(self._receiving_cipher)
             self._deliver_data(payload)
         if start < size:
-            self._partial_message = data[start:]
+            self._partial_message = bytearray(data[start:])
+
+    def _extend_partial_message(self, data: bytes | memoryview) -> bytes | memoryview:
+        """Copy only the bytes that the message lacks, and return the rest of `data`."""
+        message = self._partial_message
+        has_length = len(message) >= _LENGTH_SIZE
+        end = _LENGTH_SIZE + (int.from_bytes(message[:_LENGTH_SIZE]) if has_length else 0)
+        missing_size = end - len(message)
+        message += data[:missing_size]
+        if len(message) == _LENGTH_SIZE + int.from_bytes(message[:_LENGTH_SIZE]):
+            self._partial_message = bytearray()
+            self.data_received(memoryview(message))
+        return data[missing_size:]
 
     def eof_received(self) -> None:
         self._protocol.eof_received()
@@ -124,7 +142,7 @@ class NoiseTransport(asyncio.Protocol):
         self._sent_count = count = count + 1
         if not count % noise.MAX_MESSAGE_COUNT:
             self._sending_cipher = _replace_key(self._sending_cipher)
-        return len(message).to_bytes(_LENGTH_SIZE) + message
+        return message
 
     def _finish_handshake(self, handshake: noise.HandshakeState, message: bytes) -> None:
         try:

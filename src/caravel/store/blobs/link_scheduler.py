@@ -34,6 +34,8 @@ class Flow:
     on_grant: Callable[[int], None]
     min_round_trip_s: float = 0.0
     is_background: bool = False
+    # A relay gets grants for bytes that it still lacks, so it forwards each without a round trip.
+    total_size: int = 0
     granted_size: int = 0
     received_size: int = 0
     sequence_number: int = dataclasses.field(default_factory=itertools.count().__next__)
@@ -106,7 +108,7 @@ class LinkScheduler:
             path_s = flow.min_round_trip_s + size / self._meter.rate
             self._meter.record_latency(max(duration_s - path_s, 0.0))
         flow.received_size += size
-        flow.unreceived_size -= size
+        flow.unreceived_size = max(flow.unreceived_size - size, 0)
         self._window.record_arrival(size)
         self.send_grants()
 
@@ -124,11 +126,12 @@ class LinkScheduler:
             return
         self._meter.record_state(now, is_busy=bool(self._flows))
         for flow in window.select_flows(now):
-            available_size = flow.received_size + flow.unreceived_size
+            available_size = max(flow.received_size + flow.unreceived_size, flow.total_size)
             start = flow.received_size + self._compute_path_size(flow)
             end = window.compute_grant(start, flow.granted_size, available_size)
             if end > flow.granted_size:
-                if len(self._flows) == 1 and flow.granted_size == flow.received_size:
+                is_awaited = flow.unreceived_size and flow.granted_size == flow.received_size
+                if len(self._flows) == 1 and is_awaited:
                     self._lone_grant = flow, now
                 flow.granted_size = end
                 flow.on_grant(end)

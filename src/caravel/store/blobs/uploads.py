@@ -20,13 +20,29 @@ class IncomingUpload:
         self.has_progress = asyncio.Event()
         self._scheduler = scheduler
         self._flow = flow
-        self._chunks: list[memoryview] = []
+        flow.total_size = self.blob_size
+        self._chunks: list[memoryview] = []  # They follow `written_size`.
         self._counted_size = 0  # The part of the received bytes that counts as unwritten.
         self._has_chunks = asyncio.Event()
 
     def set_available_size(self, size: int) -> None:
-        self._flow.unreceived_size = min(size, self.blob_size) - self._flow.received_size
+        self._flow.unreceived_size = max(min(size, self.blob_size) - self._flow.received_size, 0)
         self._scheduler.send_grants()
+
+    def get_received_size(self) -> int:
+        return self._flow.received_size if self.writer is not None else 0
+
+    def read_range(self, offset: int, size: int) -> memoryview:
+        """Return up to `size` received bytes. A relay that keeps up reads them from memory."""
+        assert self.writer is not None
+        start = self.written_size
+        if offset < start:
+            return memoryview(self.writer.read_range(offset, min(size, start - offset)))
+        for data in self._chunks:
+            if offset < start + len(data):
+                return data[offset - start :][:size]
+            start += len(data)
+        raise AssertionError(f"{offset=} is beyond received_size={start}")
 
     def add_chunk(self, data: memoryview) -> None:
         """Bytes beyond the grant are dropped, so such an upload never passes verification."""
@@ -41,6 +57,8 @@ class IncomingUpload:
         self._scheduler.record_arrival(flow, len(data))
         if flow.received_size == self.blob_size:  # The link is free while the disk syncs.
             self._scheduler.close_flow(flow)
+        self.has_progress.set()
+        self.has_progress.clear()
 
     async def save_blob(self, storage: BlobStorage, may_skip_data: bool = True) -> None:
         """Without `may_skip_data`, the sender must prove that it has a blob that is durable."""
@@ -69,15 +87,14 @@ class IncomingUpload:
         while self.written_size < self.blob_size:
             await self._has_chunks.wait()
             self._has_chunks.clear()
-            chunks, self._chunks = self._chunks, []
+            chunks = self._chunks.copy()
             if self.writer is None:
                 await storage.write_blobs({self.blob_id: memoryview(b"".join(chunks))})
                 return
             await self.writer.write_chunks(chunks)
+            del self._chunks[: len(chunks)]
             self.written_size += sum(map(len, chunks))
             self._count_unwritten_size(self._flow.received_size - self.written_size)
-            self.has_progress.set()
-            self.has_progress.clear()
         assert self.writer is not None
         await self.writer.commit_blob()
 
@@ -87,7 +104,7 @@ class IncomingUpload:
 
 
 class RelaySource:
-    """A `BlobSource` that reads back what `upload` has written, so a slow peer costs no memory."""
+    """A `BlobSource` that reads older bytes back from storage, so a slow peer costs no memory."""
 
     def __init__(
         self, storage: BlobStorage, request: RelayBlob, upload: IncomingUpload | None
@@ -99,7 +116,9 @@ class RelaySource:
 
     def get_available_size(self) -> int:
         upload = self._upload
-        return self.blob_size if upload is None or upload.is_finished else upload.written_size
+        return (
+            self.blob_size if upload is None or upload.is_finished else upload.get_received_size()
+        )
 
     async def wait_for_data(self, offset: int) -> None:
         while self._upload is not None and self.get_available_size() <= offset:
@@ -109,7 +128,7 @@ class RelaySource:
         upload = self._upload
         if upload is not None and upload.writer is not None and not upload.is_finished:
             with contextlib.suppress(FileNotFoundError):  # An abort or a sweep is no disk failure.
-                return memoryview(upload.writer.read_range(offset, size))
+                return upload.read_range(offset, size)
         chunk = await self._storage.read_chunk(self.blob_id, offset, size)
         if chunk is None or chunk.blob_size != self.blob_size:
             raise BlobTransferError(f"blob_id={self.blob_id.hex()} has not arrived for its relay")

@@ -47,7 +47,8 @@ class BlobSource(Protocol):
     async def wait_for_data(self, offset: int) -> None:
         """Return once more than `offset` bytes are available."""
 
-    async def read_range(self, offset: int, size: int) -> memoryview: ...
+    async def read_range(self, offset: int, size: int) -> memoryview:
+        """Return at least one and at most `size` of the available bytes."""
 
 
 class BufferSource:
@@ -69,7 +70,9 @@ class BufferSource:
         pass
 
     async def read_range(self, offset: int, size: int) -> memoryview:
-        self.is_offered.set()
+        if not self.is_offered.is_set():
+            self.is_offered.set()
+            await asyncio.sleep(0)  # The relay's request would otherwise follow a whole window.
         if self._urgent_uploads and self._remaining_pause_s > 0:
             start_time = time.monotonic()
             self.last_read_time = start_time + self._remaining_pause_s  # A pause is no stall.
@@ -153,10 +156,11 @@ class ReplicaUpload:
             while True:
                 while offset >= granted_size or not grants.empty():
                     granted_size = await grants.get()
+                await source.wait_for_data(offset)
                 size = min(granted_size - offset, _MAX_FRAME_DATA_SIZE)
                 with await source.read_range(offset, size) as data:
                     link.send_notice(messages.WriteChunk(upload_id, data))
-                offset += size
+                    offset += len(data)
 
         link.grant_handlers[upload_id] = grants.put_nowait
         request = asyncio.create_task(self._send_request(body))
