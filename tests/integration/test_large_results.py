@@ -115,3 +115,55 @@ def test_retry_and_replay_read_spread_checkpoints(cluster, client, tmp_path):
     failed_run.delete()
     assert retry.result(timeout=TIMEOUT_S) == EXPECTED_TILES_HASH
     assert retry.get_info().reused_count == TILE_COUNT
+
+
+def build_mosaic(seed=0):
+    return random.Random(seed).randbytes(17_000_001)
+
+
+EXPECTED_MOSAIC_HASH = hash_tiles([build_mosaic()])
+
+
+def test_large_output_is_striped_private_and_counted_once(cluster, client):
+    with cluster.connect("eve") as owner_client:
+        run = owner_client.submit(caravel.task(build_mosaic).bind())
+        assert hash_tiles([run.result(timeout=TIMEOUT_S)]) == EXPECTED_MOSAIC_HASH
+        assert sum(count_blobs_by_shard(cluster).values()) >= 3
+        [usage] = (row for row in owner_client.list_usage() if row.user == "eve")
+        assert usage.stored_size == pytest.approx(17_000_001, rel=0.01)
+        with pytest.raises(caravel.PermissionDeniedError):
+            client.get_run(run.id).result(timeout=TIMEOUT_S)
+        run.delete()
+
+
+def test_runs_of_any_shard_keep_the_striped_output_that_they_take(client):
+    mosaic = caravel.task(build_mosaic).bind()
+    while get_shard_index((source := client.submit([mosaic])).id) == 0:
+        source.cancel()
+    assert source.wait(timeout=TIMEOUT_S) == "completed"
+    runs = [
+        client.submit([source.get_output(0)]),
+        client.submit([source.get_output(0)], idempotency_key="striped-copy"),
+        client.submit([mosaic], reuse=source),
+    ]
+    assert get_shard_index(runs[0].id) != get_shard_index(runs[1].id)
+    assert runs[2].get_info().reused_count == 1
+    source.delete()
+    for run in runs:
+        assert hash_tiles(run.result(timeout=TIMEOUT_S)) == EXPECTED_MOSAIC_HASH
+        reader = caravel.task(hash_tiles).bind(run.get_output())
+        assert caravel.run_sequential(reader) == EXPECTED_MOSAIC_HASH
+        assert client.submit(reader).result(timeout=TIMEOUT_S) == EXPECTED_MOSAIC_HASH
+
+
+def test_retry_and_replay_read_a_striped_checkpoint(cluster, client, tmp_path):
+    path, mosaic = tmp_path / "is-repaired", caravel.task(build_mosaic, checkpoint=True).bind()
+    failed_run = client.submit(caravel.task(hash_tiles, retries=0).bind([mosaic], str(path)))
+    assert failed_run.wait(timeout=TIMEOUT_S) == "failed"
+    assert sum(count_blobs_by_shard(cluster).values()) >= 3
+    path.touch()
+    assert failed_run.replay_task(1) == EXPECTED_MOSAIC_HASH
+    retry = failed_run.retry()
+    failed_run.delete()
+    assert retry.result(timeout=TIMEOUT_S) == EXPECTED_MOSAIC_HASH
+    assert retry.get_info().reused_count == 1

@@ -13,12 +13,13 @@ import msgspec
 import pytest
 
 from caravel.protocol.blob_pins import build_pin_id, find_blob_shard, resolve_blob_id
+from caravel.protocol.blob_stripes import build_stripe_table, split_blob_id
 from caravel.protocol.client_messages import DeleteRun, RunStatus
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError
 from caravel.protocol.identifiers import build_output_blob_id, get_shard_index
 from caravel.protocol.leader_messages import CheckPins
 from caravel.protocol.run_data_messages import ImportedOutput, RunImports
-from caravel.protocol.tasks import BlobReceipt, TaskOutput
+from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskOutput
 from caravel.protocol.worker_messages import ClaimTasks, CommitTask
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.commands import (
@@ -128,7 +129,8 @@ class Shard:
 class Store:
     """Each of `messages` is a request in transit, which may be lost, repeated or delayed."""
 
-    def __init__(self, directory, seed):
+    def __init__(self, directory, seed, stripe_weight=0):
+        self.stripe_weight = stripe_weight
         self.generator = random.Random(seed)
         self.messages = []
         self.counts = Counter()
@@ -166,11 +168,7 @@ class Store:
         digest, task_index = self.generator.choice(DIGESTS), self.generator.randrange(TASK_COUNT)
         receipts = holder.store_blobs([build_output_blob_id(run_id, digest)])
         output = TaskOutput(digest, 10**6, None, 0.0, 0.0, receipts)
-
-        def commit_task():
-            claim = ClaimTasks("worker", 1, run_id, [(task_index, 0)])
-            commit = CommitTask("worker", 2, run_id, task_index, None, output, False, 1)
-            shard.log_commands(claim, commit)
+        commit_task = functools.partial(self.commit_task, run_id, task_index, output)
 
         def request_pin():
             pin_id = build_pin_id(run_id, digest, holder.index)
@@ -181,6 +179,31 @@ class Store:
                 self.counts["pin_refused"] += 1
 
         self.messages.append(commit_task if holder is shard else request_pin)
+
+    async def save_stripes(self, shard):
+        if (record := self.choose_record(shard)) is None:
+            return
+        run_id, choose = record.header.run_id, self.generator.choice
+        rows = [(choose(DIGESTS), choose(self.shards).index) for _ in range(3)]
+        output = TaskOutput(choose(DIGESTS), 10**8, None, 0.0, 0.0, [])
+        output.stripes, unpinned_rows = build_stripe_table(rows), set(rows)
+        commit_task = functools.partial(self.commit_task, run_id, choose(range(TASK_COUNT)), output)
+
+        def request_pin(digest, holder_index, receipts):
+            operation = AddPin(build_pin_id(run_id, digest, holder_index), receipts)
+            if self.shards[holder_index].log_operation(operation) is None:
+                unpinned_rows.discard((digest, holder_index))
+                if not unpinned_rows:
+                    self.messages.append(commit_task)
+
+        for digest, holder_index in rows:
+            receipts = self.shards[holder_index].store_blobs([build_output_blob_id(run_id, digest)])
+            self.messages.append(functools.partial(request_pin, digest, holder_index, receipts))
+
+    def commit_task(self, run_id, task_index, output):
+        claim = ClaimTasks("worker", 1, run_id, [(task_index, 0)])
+        commit = CommitTask("worker", 2, run_id, task_index, None, output, False, 1)
+        self.shards[get_shard_index(run_id)].log_commands(claim, commit)
 
     async def end_run(self, shard):
         if record := self.choose_record(shard):
@@ -203,7 +226,10 @@ class Store:
         copier = OutputCopier(shard.index, shard.state, lambda: FakeBlobClient(self))
         is_foreign = get_shard_index(record.header.run_id) != shard.index
         event_name = "foreign_import" if is_foreign else "own_import"
-        event_name = event_name if reference.blob_shard_index is not None else "unpinned_import"
+        if reference.stripes:
+            event_name = f"striped_{event_name}"
+        elif reference.blob_shard_index is None:
+            event_name = "unpinned_import"
         with contextlib.suppress(CaravelError):
             receipts = await copier.copy_outputs(imports)
             operation = AddRun(self.build_header(shard), PLAN, 1, [], None, b"", imports, receipts)
@@ -253,10 +279,11 @@ class Store:
         weights = {
             self.submit_run: 3,
             self.save_output: 18,
+            self.save_stripes: self.stripe_weight,
             self.end_run: 4,
             self.retry_run: 3,
             self.import_output: 4,
-            self.deliver_message: 50,
+            self.deliver_message: 50 + 4 * self.stripe_weight,
             self.advance_time: 12,
             self.collect_blobs: 4,
             self.write_history: 4,
@@ -269,14 +296,18 @@ class Store:
             self.check_outputs_are_readable()
 
     def has_blob(self, run_id, blob_id):
-        return resolve_blob_id(blob_id) in self.shards[find_blob_shard(run_id, blob_id)].blob_ids
+        return all(
+            resolve_blob_id(item) in self.shards[find_blob_shard(run_id, item)].blob_ids
+            for item in split_blob_id(blob_id)
+        )
 
     def list_referenced_blobs(self):
         return [
-            (record.header.run_id, reference.get_blob_id(record.header.run_id))
+            (record.header.run_id, blob_id)
             for shard in self.shards
             for record in shard.list_live_records()
             for reference in filter(None, record.outputs)
+            for blob_id in split_blob_id(reference.get_blob_id(record.header.run_id))
         ]
 
     def check_outputs_are_readable(self):
@@ -329,9 +360,9 @@ def audit_often_and_in_small_pages(monkeypatch):
     monkeypatch.setattr(blob_pins, "AUDIT_PAUSE_TICK_COUNT", 2)
 
 
-def explore_interleavings(directory, seed):
+def explore_interleavings(directory, seed, stripe_weight):
     async def execute_steps():
-        with contextlib.closing(Store(directory, seed)) as store:
+        with contextlib.closing(Store(directory, seed, stripe_weight)) as store:
             for _ in range(1200):
                 await store.execute_random_step()
             await store.check_nothing_leaks()
@@ -346,14 +377,28 @@ def explore_interleavings(directory, seed):
     return asyncio.run(execute_steps())
 
 
-def explore_seeds(directory, seeds):
-    return sum((explore_interleavings(directory / str(seed), seed) for seed in seeds), Counter())
+def explore_seeds(directory, seeds, stripe_weight=0):
+    counts = (explore_interleavings(directory / str(x), x, stripe_weight) for x in seeds)
+    return sum(counts, Counter())
 
 
 def test_outputs_stay_readable_and_no_blob_leaks(tmp_path):
     counts = explore_seeds(tmp_path, range(12))
     event_names = ["own_import", "own_import_refused", "foreign_import", "retry", "pin_refused"]
     assert all(counts[name] for name in event_names), counts
+
+
+def test_striped_outputs_stay_readable_and_no_stripe_leaks(tmp_path):
+    counts = explore_seeds(tmp_path, range(12), stripe_weight=16)
+    event_names = ["striped_own_import", "striped_foreign_import", "retry"]
+    assert all(counts[name] for name in event_names), counts
+
+
+def test_exploration_finds_an_unreferenced_stripe(tmp_path, monkeypatch):
+    list_blob_ids = OutputReference.list_blob_ids
+    monkeypatch.setattr(OutputReference, "list_blob_ids", lambda *x: list_blob_ids(*x)[:2])
+    with pytest.raises(AssertionError):
+        explore_seeds(tmp_path, range(12), stripe_weight=16)
 
 
 def ignore_whether_run_is_final(monkeypatch):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import shutil
+import signal
 import sqlite3
 from pathlib import Path
 from unittest.mock import patch
@@ -13,14 +14,21 @@ from caravel.store.blobs.disk_storage import DiskStorage
 from caravel.store.leader import worker_gateway
 from caravel.store.snapshot_files import HISTORY_FILE_NAME
 from caravel.worker.execution import output_spreading
+from caravel.worker.execution.pin_requests import PinRequests
 from tests.blob_shard import query_table
 from tests.live_files import glob_paths
 
 FAULTY_SHARD_FILE_NAME = "faulty-shard"
+KILLED_WORKER_FILE_NAME = "killed-worker"
 
 
 def spread_small_results():
     return patch.multiple(output_spreading, MIN_SPREAD_RESULT_SIZE=1, MIN_SPREAD_BLOB_SIZE=1)
+
+
+def stripe_small_outputs():
+    """Each stored result or checkpoint then has one stripe per shard."""
+    return patch.multiple(output_spreading, MIN_STRIPED_SIZE=16, MIN_STRIPE_SIZE=1)
 
 
 def collect_orphan_blobs_soon():
@@ -58,6 +66,19 @@ def hang_disks():
         return await find_durable_blobs(storage, blob_ids)
 
     return patch.object(DiskStorage, "find_durable_blobs", find_or_hang)
+
+
+def kill_worker_after_first_pin():
+    """The first worker that obtains a pin dies, while its other stripes are in any state."""
+    request_pin = PinRequests.request_pin
+
+    async def request_and_die(*arguments):
+        await request_pin(*arguments)
+        with contextlib.suppress(FileExistsError):
+            Path(os.environ["FAULT_DIRECTORY"], KILLED_WORKER_FILE_NAME).touch(exist_ok=False)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    return patch.object(PinRequests, "request_pin", request_and_die)
 
 
 def ignore_pin_requests():

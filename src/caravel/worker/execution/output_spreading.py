@@ -7,10 +7,11 @@ import logging
 import math
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from caravel.protocol.blob_pins import build_pin_id
+from caravel.protocol.blob_stripes import MAX_STRIPE_COUNT
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError
 from caravel.protocol.identifiers import build_output_blob_id, get_shard_index
 from caravel.protocol.limits import KIB
@@ -27,10 +28,15 @@ logger = logging.getLogger(__name__)
 
 MIN_SPREAD_RESULT_SIZE = 32_000_000
 MIN_SPREAD_BLOB_SIZE = 256 * KIB  # Smaller ones share requests, and a pin would double their cost.
+MIN_STRIPED_SIZE = 16_000_000
+MIN_STRIPE_SIZE = 4_000_000  # A smaller one would take less time than its round trips.
 # Another shard also gets an upload that is this late, and the first to finish counts.
 MIN_HEDGE_DELAY_S = 1.0
 _HEDGE_DURATION_FACTOR = 3
-_HEDGE_POLL_INTERVAL_S = 0.1
+# A stripe is late much sooner, once half of its output's stripes show how long one takes.
+STRIPE_HEDGE_MARGIN_S = 0.05
+_STRIPE_HEDGE_FACTOR = 1.5
+_HEDGE_POLL_INTERVAL_S = 0.03
 _INITIAL_UPLOAD_RATE = 40e6
 _RATE_SMOOTHING = 0.3
 _SUSPICION_DURATION_S = 10.0
@@ -44,18 +50,38 @@ class SavedOutput(NamedTuple):
 
 
 @dataclasses.dataclass
+class StripeGroup:
+    """The stripes of one output. They share a link, so they should take equally long."""
+
+    spec: TaskSpec
+    size: int
+    shard_indices: list[int]  # The first choices.
+    finished_indices: list[int] = dataclasses.field(default_factory=list)  # Of the holders.
+    max_duration_s: float = 0.0  # Of the finished stripes.
+
+    def compute_hedge_delay_s(self) -> float:
+        if 2 * len(self.finished_indices) < len(self.shard_indices):
+            return math.inf
+        return STRIPE_HEDGE_MARGIN_S + _STRIPE_HEDGE_FACTOR * self.max_duration_s
+
+
+@dataclasses.dataclass
 class _Upload:
-    """One output, with its attempts on different shards."""
+    """One output or one of its stripes, with its attempts on different shards."""
 
     spec: TaskSpec
     digest: bytes
     data: bytes | memoryview
     timeout_s: float
-    release_slot: Callable[[], None]
-    untried_indices: set[int]
+    result_size: int  # An estimate for its whole run.
+    first_choices: list[int]
+    group: StripeGroup | None = None  # A stripe needs a pin even on its run's shard.
+    urgent_uploads: Collection[asyncio.Future[None]] = ()
+    release_slot: Callable[[], None] = lambda: None
+    untried_indices: set[int] = dataclasses.field(default_factory=set)
     attempts: dict[asyncio.Task[SavedOutput], int] = dataclasses.field(default_factory=dict)
     last_error: CaravelError | None = None
-    start_time: float = dataclasses.field(default_factory=time.monotonic)
+    start_time: float = 0.0  # Of its admission by the queue.
     peak_size: int = 0  # Of the worker's active uploads since `start_time`.
 
 
@@ -75,6 +101,16 @@ def list_first_choices(spec: TaskSpec, shard_count: int) -> list[int]:
     return [first_index % shard_count, (first_index + offset) % shard_count]
 
 
+def list_stripe_shards(spec: TaskSpec, size: float, shard_count: int) -> list[int]:
+    """Return the first choice for each stripe, or no shards if the output is a single blob."""
+    if size < MIN_STRIPED_SIZE or shard_count == 1 or not spec.durable_task_count:
+        return []
+    # Adjacent shards often share machines. A prefix is the same for any estimate of `size`.
+    start, count = list_first_choices(spec, shard_count)[0], min(shard_count, MAX_STRIPE_COUNT)
+    indices = [(start + index * shard_count // count) % shard_count for index in range(count)]
+    return indices[: int(size // MIN_STRIPE_SIZE)]
+
+
 class OutputSpreader:
     """Its owner updates `shards` in place."""
 
@@ -89,7 +125,9 @@ class OutputSpreader:
     def prepare_upload(self, spec: TaskSpec, size: float) -> None:
         """Connect to the replicas that `save_output` would probe for an output of `size`."""
         shard_indices = [get_shard_index(spec.run_id)] if size > MAX_UNRELAYED_SIZE else []
-        if _should_spread(spec, size):
+        if stripe_shards := list_stripe_shards(spec, size, len(self._shards)):
+            shard_indices = stripe_shards
+        elif _should_spread(spec, size):
             shard_indices = list_first_choices(spec, len(self._shards))
         for shard_index in shard_indices:
             for link in self._blob_client.list_links(shard_index):
@@ -97,19 +135,47 @@ class OutputSpreader:
         if not shard_indices:
             self._blob_client.prepare_upload(get_shard_index(spec.run_id))
 
+    def plan_stripes(self, spec: TaskSpec, size: int) -> StripeGroup | None:
+        shard_indices = list_stripe_shards(spec, size, len(self._shards))
+        return StripeGroup(spec, size, shard_indices) if shard_indices else None
+
+    async def save_stripe(
+        self, group: StripeGroup, index: int, digest: bytes, data: memoryview, timeout_s: float
+    ) -> int:
+        """Return the index of the shard that has logged the stripe's pin."""
+        spec, choices = group.spec, [group.shard_indices[index]]
+        result_size = group.size * spec.durable_task_count
+        upload = _Upload(spec, digest, data, timeout_s, result_size, choices, group)
+        shard_index, _ = await self._spread_upload(upload)
+        assert shard_index is not None
+        group.finished_indices.append(shard_index)
+        group.max_duration_s = max(group.max_duration_s, time.monotonic() - upload.start_time)
+        return shard_index
+
     async def save_output(
         self, spec: TaskSpec, digest: bytes, data: bytes | memoryview, timeout_s: float
     ) -> SavedOutput:
         size = len(data)
         if not _should_spread(spec, size):
             return SavedOutput(None, await self._save_on_own_shard(spec, digest, data, timeout_s))
-        async with self.queue.admit_upload(size, size * spec.durable_task_count) as release_slot:
-            shard_indices = set(range(len(self._shards)))
-            upload = _Upload(spec, digest, data, timeout_s, release_slot, shard_indices)
-            try:
-                return await self._try_shards(upload)
-            finally:
-                await cancel_tasks(upload.attempts)
+        result_size = size * spec.durable_task_count
+        choices = list_first_choices(spec, len(self._shards))
+        return await self._spread_upload(
+            _Upload(spec, digest, data, timeout_s, result_size, choices)
+        )
+
+    async def _spread_upload(self, upload: _Upload) -> SavedOutput:
+        async with contextlib.AsyncExitStack() as stack:
+            if upload.result_size < MIN_SPREAD_RESULT_SIZE:
+                stack.enter_context(self.queue.track_small_upload())
+            else:
+                admission = self.queue.admit_upload(len(upload.data), upload.result_size)
+                upload.release_slot = await stack.enter_async_context(admission)
+                upload.urgent_uploads = self.queue.small_uploads
+            stack.push_async_callback(cancel_tasks, upload.attempts)
+            upload.start_time = time.monotonic()
+            upload.untried_indices = set(range(len(self._shards)))
+            return await self._try_shards(upload)
 
     async def _save_on_own_shard(
         self, spec: TaskSpec, digest: bytes, data: bytes | memoryview, timeout_s: float
@@ -128,7 +194,7 @@ class OutputSpreader:
     async def _try_shards(self, upload: _Upload) -> SavedOutput:
         """Try the better of two shards, then of two others, then the run's own."""
         own_index = get_shard_index(upload.spec.run_id)
-        for first_choices in (list_first_choices(upload.spec, len(self._shards)), []):
+        for first_choices in (upload.first_choices, []):
             candidates = self._select_candidates(upload, first_choices)
             if backlog := await self._choose_shard(upload.spec, candidates, len(upload.data)):
                 self._start_attempt(upload, backlog)
@@ -150,12 +216,14 @@ class OutputSpreader:
         now, own_index = time.monotonic(), get_shard_index(upload.spec.run_id)
         other_indices = list(upload.untried_indices.difference(first_choices))
         random.shuffle(other_indices)
+        if upload.group is not None:  # The holders of its siblings are fast, and connected.
+            other_indices.sort(key=upload.group.finished_indices.__contains__, reverse=True)
         return [
             index
             for index in (*first_choices, *other_indices)
             if self._pins.may_use_shard(own_index, index)
             and self._suspected_until.get(index, 0.0) <= now
-        ][:2]
+        ][: len(first_choices) or 2]
 
     async def _choose_shard(
         self, spec: TaskSpec, candidates: list[int], size: int
@@ -177,9 +245,8 @@ class OutputSpreader:
     def _start_attempt(self, upload: _Upload, backlog: ShardBacklog) -> None:
         shard_index, backlog_s, replica_indices = backlog
         upload.untried_indices.remove(shard_index)
-        result_size = len(upload.data) * upload.spec.durable_task_count
         expected_s = self._estimate_duration_s(upload, backlog_s)
-        hints = UploadHints(result_size, replica_indices, expected_s, self.queue.small_uploads)
+        hints = UploadHints(upload.result_size, replica_indices, expected_s, upload.urgent_uploads)
         task = asyncio.create_task(self._save_on_shard(upload, shard_index, hints))
         upload.attempts[task] = shard_index
 
@@ -193,7 +260,7 @@ class OutputSpreader:
                 shard_index, {blob_id: upload.data}, upload.timeout_s, hints=hints
             )
             upload.release_slot()
-            if shard_index == get_shard_index(run_id):
+            if shard_index == get_shard_index(run_id) and upload.group is None:
                 return SavedOutput(None, receipts)
             await self._pins.request_pin(build_pin_id(run_id, upload.digest, shard_index), receipts)
             return SavedOutput(shard_index, [])
@@ -208,6 +275,8 @@ class OutputSpreader:
         while attempts:
             duration_s = self._estimate_duration_s(upload, backlog_s)
             delay_s = MIN_HEDGE_DELAY_S + _HEDGE_DURATION_FACTOR * duration_s
+            if upload.group is not None and backlog_s < math.inf:
+                delay_s = min(delay_s, upload.group.compute_hedge_delay_s())
             if time.monotonic() > start_time + delay_s:
                 return None
             done, _ = await asyncio.wait(
@@ -218,7 +287,7 @@ class OutputSpreader:
                     saved_output = task.result()
                 except CaravelError as error:
                     upload.last_error = error
-                    self._suspect_shard(attempts.pop(task), str(error))
+                    self._suspect_shard(attempts.pop(task), logging.WARNING, str(error))
                 else:
                     self._record_success(upload, attempts[task])
                     return saved_output
@@ -229,10 +298,13 @@ class OutputSpreader:
         self._upload_rate += _RATE_SMOOTHING * (rate - self._upload_rate)
         started_indices = list(upload.attempts.values())
         for overtaken_index in started_indices[: started_indices.index(shard_index)]:
-            self._suspect_shard(overtaken_index, f"a later upload to {shard_index=} finished first")
+            # Stripes are repeated early, so that is routine on a busy store.
+            level = logging.WARNING if upload.group is None else logging.DEBUG
+            reason = f"a later upload to {shard_index=} finished first"
+            self._suspect_shard(overtaken_index, level, reason)
 
-    def _suspect_shard(self, shard_index: int, reason: str) -> None:
+    def _suspect_shard(self, shard_index: int, log_level: int, reason: str) -> None:
         now = time.monotonic()
         if self._suspected_until.get(shard_index, 0.0) <= now:
-            logger.warning("large results avoid shard_index=%d for now: %s", shard_index, reason)
+            logger.log(log_level, "large results avoid shard_index=%d: %s", shard_index, reason)
         self._suspected_until[shard_index] = now + _SUSPICION_DURATION_S

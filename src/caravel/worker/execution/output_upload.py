@@ -8,6 +8,7 @@ from caravel.protocol.tasks import TaskOutput, TaskSpec
 from caravel.store_client.blobs.client import BlobClient
 from caravel.worker.data.local_store import LocalStore
 from caravel.worker.execution.output_spreading import OutputSpreader
+from caravel.worker.execution.output_striping import save_stripes
 from caravel.worker.execution.returned_graphs import select_new_blobs
 
 
@@ -37,7 +38,7 @@ class OutputUploader:
         pinned_objects = store.pin_objects([key])
         if pinned_objects is None:
             return False
-        output.receipts = output.blob_shard_index = None
+        output.receipts, output.blob_shard_index, output.stripes = None, None, b""
         try:
             # It is replaceable because it is not committed.
             if not await store.verify_spilled(pinned_objects, is_replaceable=True):
@@ -56,6 +57,10 @@ class OutputUploader:
     ) -> None:
         if output.returned_graph is not None:
             blobs = select_new_blobs(spec, data)
+        elif self._spreader is not None and (group := self._spreader.plan_stripes(spec, len(data))):
+            stripes = await save_stripes(self._spreader, group, output.digest, data, timeout_s)
+            output.stripes, output.receipts = stripes, []
+            return
         elif self._spreader is not None:
             saved_output = await self._spreader.save_output(spec, output.digest, data, timeout_s)
             output.blob_shard_index, output.receipts = saved_output
