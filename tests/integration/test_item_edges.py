@@ -233,3 +233,19 @@ def test_exchange_of_three_times_the_memory_reads_parts_of_spill_files():
         assert sum_metric(cluster, "spilled_bytes_total") > total_size / 2
         assert sum_metric(cluster, "received_bytes_total") < 1.5 * total_size
         wait_until_released(cluster)
+
+
+@pytest.mark.filterwarnings("ignore:run .* failed with allow_failure")
+def test_item_of_an_allowed_failure_is_that_failure(client):
+    node = call_function.options(allow_failure=True).bind(operator.truediv, 1, 0)
+    items = [node["red"], node[call_function.bind(str, "nir")], node[0][1], node[1:]]
+    results, first_result = client.submit([call_function.bind(list, items), node[2]]).result(
+        TIMEOUT_S
+    )
+    assert [item.error_type for item in (*results, first_result)] == ["ZeroDivisionError"] * 5
+
+
+def test_allowed_failure_of_a_reader_does_not_cover_an_absent_item(client):
+    reader = describe_values.options(allow_failure=True).bind(call_function.bind(dict)["red"])
+    with pytest.raises(caravel.RunFailedError, match="KeyError"):
+        client.submit(reader).result(TIMEOUT_S)

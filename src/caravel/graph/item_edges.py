@@ -21,6 +21,7 @@ MIN_EXCHANGED_ITEM_COUNT = 4
 # An output with more items is split only if tasks take at least a quarter of them.
 _MIN_ITEM_COUNT_LIMIT = 4096
 
+_has_position = operator.attrgetter("has_position")
 _get_key_id = operator.attrgetter("key_id")
 
 
@@ -105,6 +106,11 @@ class ItemEdges:
             )
             for index, count in self._item_counts.items()
         }
+
+    def list_seed_positions(self) -> list[int]:
+        """Return the position of each task that remains."""
+        positions = list(itertools.accumulate(map(_has_position, self.nodes), initial=0))
+        return list(map(positions.__getitem__, self.kept_indices))
 
     def list_item_nodes(self) -> list[Node[Any]]:
         return list(map(self.nodes.__getitem__, self._item_indices))

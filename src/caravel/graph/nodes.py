@@ -75,7 +75,7 @@ class Node(Dependency, Generic[R_co]):
     """One call of a task. As an argument of another call, it stands for this call's output."""
 
     __slots__ = (
-        *("__weakref__", "arguments", "binding", "container", "items"),
+        *("__weakref__", "arguments", "binding", "container", "has_position", "items"),
         *("key", "key_id", "keyword_names", "source", "task"),
     )
     was_indexed = False  # Whether any node was, in this process.
@@ -101,6 +101,8 @@ class Node(Dependency, Generic[R_co]):
             None  # That `node`, if a reader can take the item itself.
         )
         self.items: _ItemTable | None = None
+        # False for a node that an adapter adds, so that the seeds of the others stay as they were.
+        self.has_position = True
 
     def __repr__(self) -> str:
         key_text = "" if self.key is None else f" key={self.key!r:.{MAX_NAME_LENGTH}}"
@@ -175,6 +177,15 @@ class Node(Dependency, Generic[R_co]):
     def __reduce__(self) -> NoReturn:
         # Separately pickled nodes would each run their own copy of a shared ancestor.
         raise GraphError(f"{self!r} cannot be pickled; build the graph where it is submitted")
+
+
+def create_item_node(container: Node[Any], index: int, key: Hashable) -> Node[Any]:
+    """Return a new node for an item of a list, with the state and context at submission."""
+    node = Node(_get_item, (container, index), (), key)
+    node.container, node.key_id = container, index
+    if not Node.was_indexed:  # An assignment would discard the interpreter's caches for the class.
+        Node.was_indexed = True
+    return node
 
 
 class _ItemTable:

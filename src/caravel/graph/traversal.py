@@ -90,7 +90,7 @@ class OrderedGraph:
         self.item_readers, self.item_nodes = edges.describe_readers(), edges.list_item_nodes()
         self.selecting_nodes = edges.list_selecting_nodes()
         if len(edges.kept_indices) < len(self.nodes):
-            self.seed_positions = edges.kept_indices
+            self.seed_positions = edges.list_seed_positions()
         self.nodes = list(map(self.nodes.__getitem__, edges.kept_indices))
         self.task_indices = {node: index for index, node in enumerate(self.nodes)}
         self.input_indices, self.arguments = input_indices, arguments

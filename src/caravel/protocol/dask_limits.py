@@ -7,7 +7,9 @@ MAX_CLIENT_READ_SIZE = 1024 * MIB
 # From both sizes on, the client concatenates a result. Each chunk is then a durable output.
 MIN_STREAMED_ARRAY_SIZE = 16 * MIB
 MIN_STREAMED_CHUNK_SIZE = 512 * KIB
-MAX_SHUFFLE_BRANCH_COUNT = 16
+# A shuffle with more pieces has further stages. Two of them then fit in `MAX_EDGE_COUNT`.
+MAX_SHUFFLE_PIECE_COUNT = 750_000
+MAX_SHUFFLE_STAGE_COUNT = 5
 MAX_FORWARDED_WARNING_COUNT = 100  # Distinct warnings of one run.
 MAX_WARNING_MESSAGE_LENGTH = 2000
 RELEASE_TIMEOUT_S = 2.0  # `Client.close` waits this long for the deletion of persisted runs.

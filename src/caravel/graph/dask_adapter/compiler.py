@@ -7,7 +7,8 @@ import itertools
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
-from dask._task_spec import Alias, DataNode, convert_legacy_graph
+from dask._task_spec import Alias, DataNode, TaskRef, convert_legacy_graph
+from dask._task_spec import Task as DaskTask
 from dask.base import get_annotations
 from dask.utils import key_split
 
@@ -25,17 +26,24 @@ from caravel.graph.dask_adapter.editing import (
     map_keys,
     select_ancestors,
 )
+from caravel.graph.dask_adapter.exchanges import (
+    list_sources,
+    merge_piece_tasks,
+    select_item,
+    select_items,
+)
 from caravel.graph.dask_adapter.locations import cache_array_locations
 from caravel.graph.dask_adapter.operands import OperandClassifier, is_writer_operand
 from caravel.graph.dask_adapter.overwrites import WriteTargets
 from caravel.graph.dask_adapter.partitions import PersistedPartition
+from caravel.graph.dask_adapter.pieces import order_pieces, take_pieces
 from caravel.graph.dask_adapter.runtime import run_steps
 from caravel.graph.dask_adapter.shuffles import replace_disk_shuffles
 from caravel.graph.dask_adapter.steps import LocalStepError, Register, SideEffects, StepBuilder
 from caravel.graph.dask_adapter.targets import add_target_check
 from caravel.graph.dask_adapter.updates import UpdatedReads, separate_updated_reads
 from caravel.graph.keyed import return_value
-from caravel.graph.nodes import Node, Task
+from caravel.graph.nodes import Node, Task, create_item_node
 from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions
 from caravel.graph.traversal import check_task_count
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
@@ -87,6 +95,10 @@ def compile_dask_graph(
         overrides_by_key = options_by_key | {
             key: options_by_key.get(key, {}) | {"checkpoint": True} for key in reads.checkpoint_keys
         }
+        fixed_keys = reads.monitored_keys | reads.checkpoint_keys
+        source, chunk_keys = merge_piece_tasks(source, flatten_keys(run_keys), fixed_keys)
+        for key, chunk_key in chunk_keys.items():
+            overrides_by_key[key] = overrides_by_key.get(chunk_key, {})
         converter = _GraphConverter(
             source, flatten_keys(run_keys), task_options, overrides_by_key, side_effects, reads
         )
@@ -165,7 +177,7 @@ def compile_dask_graph(
 class _Chain:
     """Dask tasks that become one Caravel task: each is the only reader of the one before it."""
 
-    def __init__(self, input_nodes: list[Node[Any]], builder: StepBuilder) -> None:
+    def __init__(self, input_nodes: list[Any], builder: StepBuilder) -> None:
         self.input_nodes = input_nodes
         self.builder = builder
         self.result: Any = None
@@ -194,6 +206,9 @@ class _GraphConverter:
         self._tasks: dict[Hashable, Task[..., Any]] = {}
         self._chains: dict[Hashable, _Chain] = {}
         self._nodes: dict[Hashable, Node[Any]] = {}
+        self._item_nodes: dict[Hashable, Node[Any]] = {}
+        self._source_lists: dict[Hashable, list[tuple[int, Node[Any]]]] = {}  # See `list_sources`.
+        self._unpositioned_keys: set[Hashable] = set()  # See `Node.has_position`.
         self._source_keys: dict[Hashable, Hashable] = {}  # With aliases resolved.
         self._writing_keys: set[Hashable] = set()  # Tasks that check a marker, and descendants.
         input_keys: dict[Hashable, list[Hashable]] = {}
@@ -210,7 +225,8 @@ class _GraphConverter:
             itertools.chain(self._list_task_keys(output_keys), *input_keys.values())
         )
         for key, task_input_keys in input_keys.items():
-            self._add_task(key, task_input_keys)
+            if not self._add_selection(key, task_input_keys):
+                self._add_task(key, task_input_keys)
 
     def build_output(self, key: Hashable) -> Node[Any]:
         key = self._source_keys[key]
@@ -243,6 +259,29 @@ class _GraphConverter:
         source_keys = dict.fromkeys(map(self._source_keys.__getitem__, keys))
         return [key for key in source_keys if not isinstance(self._graph[key], DataNode)]
 
+    def _add_selection(self, key: Any, input_keys: list[Hashable]) -> bool:
+        """Return whether `key` is a task of `exchanges`. Those become edges."""
+        entry: Any = self._graph[key]
+        function = getattr(entry, "func", None)
+        if function is select_item:
+            node = create_item_node(self._finish_chain(input_keys[0]), entry.args[1], key)
+            node.has_position, self._item_nodes[key] = entry.args[2], node
+        elif function is list_sources:
+            # The order of the first uses selects the seeds. It is that of Dask's own shuffle.
+            sources = sorted(enumerate(entry.args), key=lambda item: str(item[0]))
+            self._source_lists[key] = [(i, self._finish_chain(item.key)) for i, item in sources]
+        elif function is select_items:
+            sources, index = self._source_lists[input_keys[0]], entry.args[1]
+            items = {position: create_item_node(node, index, key) for position, node in sources}
+            chain = self._chains[key] = _Chain([items], StepBuilder([key], self._side_effects))
+            step = DaskTask(key, order_pieces, TaskRef(key))
+            chain.result = chain.builder.add_expression(step, {key: Register(~0)})
+        else:
+            return False
+        if not self._writing_keys.isdisjoint(input_keys):
+            self._writing_keys.add(key)
+        return True
+
     def _add_task(self, key: Hashable, input_keys: list[Hashable]) -> None:
         is_only_reader = len(input_keys) == 1 and self._reader_counts[input_keys[0]] == 1
         get_options = self._options_by_key.get
@@ -261,6 +300,11 @@ class _GraphConverter:
             chain = self._chains.pop(input_keys[0])
             inputs = {input_keys[0]: chain.result}
         else:
+            # These would have been one task with their input.
+            if is_only_reader and input_keys[0] in self._item_nodes:
+                self._item_nodes[input_keys[0]].has_position = False
+            elif getattr(self._graph[key], "func", None) is take_pieces:
+                self._unpositioned_keys.add(key)
             chain = _Chain(
                 list(map(self._finish_chain, input_keys)),
                 StepBuilder(input_keys, self._side_effects),
@@ -279,6 +323,8 @@ class _GraphConverter:
         self._chains[key] = chain
 
     def _finish_chain(self, key: Hashable) -> Node[Any]:
+        if key in self._item_nodes:
+            return self._item_nodes[key]
         if key not in self._nodes:
             # Dask names a callable instance by its `repr`, and readers of a shared run see names.
             name = ascii(key_split(key).partition("(")[0])[1:-1][:MAX_NAME_LENGTH] or "task"
@@ -294,4 +340,5 @@ class _GraphConverter:
                     options = SharedValue(self._tasks[task_key].task_options)
                     arguments += write_ranges, self._write_options.setdefault(task_key, options)
             self._nodes[key] = Node(self._tasks[task_key], arguments, (), key)
+            self._nodes[key].has_position = key not in self._unpositioned_keys
         return self._nodes[key]

@@ -3,7 +3,6 @@
 import collections
 import functools
 import itertools
-import math
 import operator
 import sys
 import types
@@ -19,10 +18,12 @@ from dask.tokenize import tokenize
 from toolz.itertoolz import getter  # type: ignore[import-untyped,unused-ignore]
 
 from caravel.graph.dask_adapter.editing import GraphEditor, flatten_keys
+from caravel.graph.dask_adapter.exchanges import Exchange
 from caravel.graph.dask_adapter.operands import OperandClassifier, OperandKind, get_qualified_name
-from caravel.protocol.dask_limits import MAX_SHUFFLE_BRANCH_COUNT
 from caravel.protocol.stored_names import keep_stored_names
 from caravel.serialization.pickling.reducers import is_installed
+
+_Piece = dict[int, list[Any]] | None  # Some of `ShuffleBuffer.fragments`.
 
 _IDENTITY_HASH: Any = object.__hash__
 _WRITER_BUFFER_INDEX = 3  # Among the arguments of both kinds of writer.
@@ -37,12 +38,10 @@ def materialize_graph(dsk: Any) -> Mapping[Any, Any]:
     expression = dsk
     if shuffles := sys.modules.get("dask.dataframe.dask_expr._shuffle"):
         while (shuffle := next(expression.find_operations(shuffles.DiskShuffle), None)) is not None:
-            # A disk shuffle keeps the index whatever `ignore_index` is, as its metadata says.
-            parameters: dict[str, Any] = {"ignore_index": False}
-            if shuffle._filtered:  # A shuffle in several stages cannot select partitions.
-                parameters["options"] = {"max_branch": shuffle.npartitions}
-            operands = shuffle.substitute_parameters(parameters).operands
-            rewritten = expression.substitute(shuffle, shuffles.TaskShuffle(*operands))
+            from caravel.graph.dask_adapter.frame_shuffles import ExchangeShuffle
+
+            shuffle_class: Any = ExchangeShuffle
+            rewritten = expression.substitute(shuffle, shuffle_class(*shuffle.operands))
             if rewritten._name == expression._name:
                 break  # `replace_disk_shuffles` converts the remaining shuffle.
             expression = rewritten
@@ -126,13 +125,26 @@ def fill_bag_buffer(write: Callable[..., object], grouper: Any, *arguments: Any)
     return fill_buffer(write, functools.partial(compute_routing_key, grouper), *arguments)
 
 
-def merge_buffers(indices: range, *buffers: ShuffleBuffer) -> ShuffleBuffer:
-    """Return the fragments that `buffers` have for the output partitions `indices`."""
+def split_buffer(buffer: ShuffleBuffer, start: int, step: int, count: int) -> list[_Piece]:
+    pieces: list[_Piece] = [None] * count
+    for index, fragments in buffer.fragments.items():
+        if 0 <= (position := (index - start) // step) < count:
+            piece = pieces[position] = pieces[position] or {}
+            piece[index] = fragments
+    return pieces
+
+
+def join_buffers(pieces: list[_Piece]) -> ShuffleBuffer:
     result = ShuffleBuffer()
-    for buffer in buffers:
-        for index in filter(indices.__contains__, buffer.fragments):
-            result.fragments.setdefault(index, []).extend(buffer.fragments[index])
+    for piece in filter(None, pieces):
+        for index, fragments in piece.items():
+            result.fragments.setdefault(index, []).extend(fragments)
     return result
+
+
+def merge_buffers(indices: range, *buffers: ShuffleBuffer) -> ShuffleBuffer:
+    """Only the stored runs of 0.5.0 and earlier call this."""
+    return join_buffers([split_buffer(x, indices.start, len(indices), 1)[0] for x in buffers])
 
 
 def replace_disk_shuffles(editor: GraphEditor, classifier: OperandClassifier) -> None:
@@ -158,46 +170,14 @@ def replace_disk_shuffles(editor: GraphEditor, classifier: OperandClassifier) ->
         fill = fill_bag_buffer if task.func.__module__ == "dask.bag.core" else fill_buffer
         editor.entries[key] = Task(key, fill, task.func, *arguments)
     for store_key, keys in buffer_keys.items():
-        size = max(max(keys) + 1, len(writer_keys[store_key]), 2)
-        stage_count = math.ceil(math.log(size, MAX_SHUFFLE_BRANCH_COUNT))
-        branch_count = math.ceil(size ** (1 / stage_count))
-        _add_stages(editor, writer_keys[store_key], range(max(keys) + 1), keys, branch_count)
+        exchange = Exchange(editor.entries, editor.create_key, (split_buffer,), (join_buffers,))
+        exchange.add_tasks(writer_keys[store_key], keys)
 
 
 def _get_partition_index(item: tuple[Hashable, Task]) -> Any:
     """An inlined task still has its original key."""
     key = item[1].key
     return key[-1] if isinstance(key, tuple) else 0
-
-
-def _add_stages(
-    editor: GraphEditor,
-    input_keys: list[Any],
-    indices: range,
-    output_keys: dict[int, Any],
-    branch_count: int,
-) -> None:
-    """Each stage splits each buffer `branch_count` ways, and merges as many of the parts."""
-
-    def add_merge(name: str, selection: range, keys: list[Any]) -> Any:
-        key = editor.create_key(name)
-        editor.entries[key] = Task(key, merge_buffers, selection, *map(TaskRef, keys))
-        return key
-
-    if len(indices) == 1:
-        if indices[0] in output_keys:
-            merge_key = add_merge("shuffle-merge", indices, input_keys)
-            editor.entries[output_keys[indices[0]]] = Alias(merge_key)
-        return
-    length = math.ceil(len(indices) / branch_count)
-    for offset in range(0, len(indices), length):
-        selection = indices[offset : offset + length]
-        split_keys = [add_merge("shuffle-split", selection, [key]) for key in input_keys]
-        merge_keys = [
-            add_merge("shuffle-merge", selection, split_keys[start : start + branch_count])
-            for start in range(0, len(split_keys), branch_count)
-        ]
-        _add_stages(editor, merge_keys, selection, output_keys, branch_count)
 
 
 keep_stored_names(__name__)

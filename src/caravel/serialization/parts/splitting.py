@@ -24,6 +24,7 @@ from caravel.serialization.task_outputs.output_pickler import OutputPickler
 from caravel.serialization.values import Segments
 
 _KINDS: dict[type, bytes] = {list: LIST_KIND, tuple: TUPLE_KIND, dict: DICT_KIND}
+_ENTRY_SIZE = 32
 _MIN_SPLIT_SIZE = 2 * KIB  # A smaller output moves whole as fast, and may then fit in its commit.
 # Each part has a copy of what its item shares with others. From this size on, that is limited.
 _MIN_CHECKED_SIZE = 16 * MIB
@@ -55,7 +56,8 @@ class SplitValue:
         self.object_types: set[type] = set()
         self.picklers: list[OutputPickler] = []
         self.arrays: list[Any] = []  # The items that need no pickler.
-        self.has_views = False  # Among those.
+        self.memory_size = 0  # Of the distinct arrays whose memory those use.
+        self._owner_ids: set[int] = set()
         self._content = _SplitContent(kind, list(key_ids), [])
         self._is_detached = is_detached
 
@@ -69,7 +71,10 @@ class SplitValue:
         if is_array:
             if (segments := values.import_array_parts().serialize_array(item)) is not None:
                 self.arrays.append(item)
-                self.has_views |= item.base is not None
+                owner = item.base if type(item.base) is type(item) else item
+                if id(owner) not in self._owner_ids:
+                    self._owner_ids.add(id(owner))
+                    self.memory_size += owner.nbytes
                 if len(segments) > 1:
                     self.buffer_arrays[len(self.buffers)] = item
         else:
@@ -129,11 +134,10 @@ def split_items(value: Any, format_version: int, readers: ItemReaders) -> SplitV
     else:
         items = tuple(value)
         split = SplitValue(kind, range(len(items)), readers.are_all_readers)
-    size, max_size = 0, 0
-    has_repeats = len(set(map(id, items))) < len(items)
+    size, max_size = _ENTRY_SIZE * len(items), 0
     for item in items:
         size += split.add_item(item, format_version)
-        if size > _MIN_CHECKED_SIZE and (has_repeats or split.picklers or split.has_views):
+        if size > _MIN_CHECKED_SIZE and size > _MAX_GROWTH_FACTOR * split.memory_size:
             max_size = max_size or _MAX_GROWTH_FACTOR * _measure_value(value, format_version)
             if size > max_size:
                 return None

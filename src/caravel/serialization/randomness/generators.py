@@ -15,6 +15,7 @@ import zlib
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any
 
+from caravel.protocol.failure_values import TaskFailure
 from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
 from caravel.protocol.stored_names import keep_stored_names
 from caravel.serialization.adapters.registry import has_trait
@@ -174,8 +175,11 @@ def call_task_function(
     function: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
 ) -> Any:
     """The caller clears `shared_state.generators` once it has serialized the result."""
-    if function is operator.getitem and shared_state.generators:
-        _keep_common_generators(*args)
+    if function is operator.getitem and len(args) == 2:
+        if type(args[0]) is TaskFailure:  # Each item of a failed task's output has failed too.
+            return args[0]
+        if shared_state.generators:
+            _keep_common_generators(*args)
     loaded_generators = generator_tracker.loaded_generators
     has_arrays = shared_state.has_read_only_arrays or shared_state.guarded_views
     if not (loaded_generators or shared_state.generators or has_arrays):
