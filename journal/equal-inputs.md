@@ -25,8 +25,23 @@ The cache loads again whenever it cannot show that a task gets what a load would
 - **Size.** The limit counted serialized bytes, a tenth of this table's memory. It now adds 512 bytes per container.
 - **Large arrays beside a slow object.** A 30 MB raster that loads in 2 ms would have been copied and hashed for its third reader. The loads must first have cost 1 ms per MB.
 
-Lists of instances, dicts and sets of strings, Shapely geometries and a fitted forest are kept. A pandas or GeoPandas frame was not, in a trial that read one row:
-probably because a read fills its caches. As a global, the table takes 5.7 s instead of 8.8 s, of which 2.4 s are the comparisons of 200 binds.
+Lists of instances, dicts and sets of strings, Shapely geometries and a fitted forest are kept.
+
+**Dataframes.** Every read of a frame counted as a change: it fills `_cache` in indexes, blocks and arrays, `_sindex`, and four native fields of the block manager.
+An executor now fills two of those before its snapshot, and empties the others before each comparison. Ignoring the caches instead would have let a task change what one holds.
+For 50,000 rows, a comparison takes 1 ms, and a load 10 to 25 ms, or 80 to 240 ms with geometries. An index builds its hash table again in each task that looks up a label.
+
+**The comparison itself** was then most of the time of the table as a global: 200 binds and 200 tasks each visited its 100,000 containers. CPU time on a saturated machine:
+
+| Comparison | Time | |
+|---|---|---|
+| The references of each container | 33 ms | Still used for the first four comparisons |
+| Each container's header and item table, as memory | 30 ms | Each of 150,000 views is a cache miss |
+| The same ranges, gathered by `pwritev` | 11 ms | It needs a descriptor, and exists only on Unix |
+| One `memcmp` per page, and the exact ranges only in a page that differs | 5 ms | Chosen. It keeps a copy of those pages. |
+
+A page also holds reference counts and unrelated objects, so a difference is only a hint. The first version looped forever: an iterator of the comparison itself lay in a gap
+of a page, and was gone when the changed pages were listed. A page that differs twice in a row is now split into its ranges.
 
 ## A global with 2,000 arrays
 
@@ -40,8 +55,21 @@ one reads the process's mappings and descriptors, to find pinned memory. So the 
 
 The three changes were measured only together. 1,100 tasks now take 36 s, of which the submission of 528 MB takes 21 s. Before, 200 took 117 s.
 
-A task is still not free: its description lists all IDs, and the worker pins each array, for at most 5 ms. Packing the arrays in the client would end that.
-It was not built, because a sweep that changes one array would then store a whole pack for each state. The IDs belong in the task's template instead.
+Each task's description still listed all IDs, and the worker pinned each array for it. Now the template names one inline blob with the IDs. The worker pins them once while
+the function's tasks follow each other, and sends them only to an executor that loads the function. `experiments/equal-inputs/popular_model.py global` has 500 arrays and 4,000 tasks:
+
+| Three alternating runs | Seconds | CPU seconds of the worker and the replicas |
+|---|---|---|
+| Before | 10.5, 17.9, 12.0 | 12.1, 19.6, 14.2 |
+| With the list | 5.5, 4.6, 3.7 | 4.8, 3.9, 2.9 |
+
+| Option | Outcome |
+|---|---|
+| Pack the arrays in the client | A sweep that changes one array would store a whole pack for each state |
+| The worker reads the IDs from the function's blob, or from a stored list | A user could name a blob that the leader has not checked, and so read another user's |
+| Keep the pins until the run ends | A sweep would pin the arrays of all its states |
+
+A function with under 8 literals or 16 tasks has no list, since that would make its plan larger. A task that returns a graph offers the listed literals to the store again.
 
 ## Reporting
 
@@ -79,8 +107,25 @@ copies it 0.5 s later. An upload now waits for an equal one, and a literal keeps
 
 Keeping the argument's snapshot would have needed no comparison, but a snapshot holds the user's array, which then could not be freed.
 
-**Not built: relaying.** Each worker reads its one copy from the store. A literal has no holder and no size in a task's description, and a download verifies XXH3, not SHA-256.
-On 64 workers the first run still takes 3.8 GB from one shard's three links.
+The client also hashed the kept bytes twice per submission, 18 ms of 40 in a profile. It now keeps their key.
+
+## Relaying
+
+Each worker read its copy from the store: on 64 workers, 3.8 GB through one shard's three links. Now a worker first asks the run's leader, outside the log. The first three read from the
+store and report it. The others wait, and then fetch from one of those through the data plane's relay tree, under a key of the user and the blob ID. A download verifies that ID.
+
+`popular_model.py relay` has 12 workers and 60 MB. The store sent 12 copies before, and 3 now, in each of three runs. They took 2.35 to 2.66 s and 2.04 to 2.45 s, on loopback, where no link is a limit.
+The gain on real links is not measured.
+
+| Option | Outcome |
+|---|---|
+| The leader names a seed worker in each spec | Not built: a worker with a spec may start its task late, or give it away |
+| One reader of the store | Not built: with two or three workers, the second transfer would double the delay |
+| The store's reader relays while it downloads | Not built: it would save one transfer time, but the blob client's download is not the data plane's |
+| Ask for every literal | A round trip for each small or unique one. The compiler flags the templates that have a large or popular one instead. |
+
+Every failure ends in a read from the store: a leader that is silent for 0.5 s, or three holders that fail. After 5 s, three more readers are admitted.
+A paused holder that no shard suspects costs its readers 7 s, as for any output. Each shard has its own directory, so a model leaves each shard three times at most while its holders live.
 
 ## 381 MiB of literals
 

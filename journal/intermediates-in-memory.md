@@ -75,10 +75,13 @@ buffer, and `group_by` orders rows differently in each process.
 output's only digest would take a mask into every transfer, spill file and blob check. So the reference takes the new digest with its new generation, which readers already follow.
 
 **Views.** Copying the range between a view's bounds would send the gaps of a window over a slice. Instead, axes whose strides are multiples merge into the axes of a base that has
-each element once. Others, such as strides of 2 and 3, are copied as before. Below a saving of 64 KiB a view stays a writable copy. Globals are still expanded, since digests of earlier releases cover them.
+each element once. Others, such as strides of 2 and 3, are copied as before. Below a saving of 64 KiB a view stays a writable copy. Views in a function's state stay views too. Their change detection had also expanded them, with `ravel`, at each `bind`.
+The fingerprint of an idempotency key covers closures and defaults, so it changes for such a view. Keeping it would have needed the expanded pickle.
 
 The rolling range over 91 MiB now has 625 MiB of outputs, from 6,077. Its CPU time fell only from 5.0 to 4.0 times that of Dask's threads, and the aim was 3. The rest is about 2.3 ms for each of
 its 4,105 tasks, spread over the client, three replicas, the workers and the executors. A profile of the executor showed no large item.
+By process, against 4.1 s for the threads: executors 5.4 s, the leader 3.0, two followers 2.3, two workers 3.6 and the client 1.6. So the views now cost little. With two slots,
+each commit is its own log entry and sync on three replicas, and the leader polls between them. The aim needs fewer tasks or cheaper commits.
 
 ## Checks
 
@@ -87,7 +90,7 @@ perturbed heap and a shuffled order. Every output with a remainder or a value di
 
 An independent check ran 102 chains of rasterio, rioxarray, masked, pandas, GeoPandas, SciPy and scikit-learn steps on the Landsat scene, with a perturbed heap, and killed both workers after all
 301 outputs had been read. None differed, and 269 were restored, against 42 of 309 in 0.5.0. Two more chains copy uninitialized data from below a mask, and do not reproduce:
-`fillnodata` beyond its search distance, and [N740](bugs/N740-arrow-array-keeps-masked-bytes.md).
+`fillnodata` beyond its search distance, and [N740](bugs/N740-arrow-array-keeps-masked-bytes.md), which is fixed.
 
 ## Wrong guesses
 

@@ -6,6 +6,7 @@ import pytest
 from numpy.lib.stride_tricks import sliding_window_view
 
 import caravel
+from caravel.graph.compiler import compile_outputs
 
 VIEW_BUILDERS = {
     "window": lambda: sliding_window_view(np.arange(10**5), 100),
@@ -31,6 +32,27 @@ def test_output_and_argument_stay_views(client, name):
     run = client.submit(nodes)
     assert run.result(60) == caravel.run_sequential(nodes) == expected
     assert max(task.size for task in run.list_tasks()) < 10**6
+
+
+@pytest.mark.parametrize(
+    "build_view",
+    [
+        lambda series: sliding_window_view(series, 300),
+        lambda series: sliding_window_view(series[::2], 300),
+        lambda series: np.broadcast_to(series, (300, len(series))),
+    ],
+)
+def test_view_in_the_state_of_a_function_stays_a_view(client, build_view):
+    series = np.arange(10**5)
+    view = build_view(series)
+    read_row = caravel.task(lambda index: (int(view[index].sum()), view.flags.writeable))
+    expected, nodes = [], []
+    for index in range(6):
+        series[200] += index // 3
+        nodes.append(read_row.bind(index))
+        expected.append((int(view[index].sum()), False))
+    assert sum(map(len, compile_outputs(nodes).stored_blobs.values())) < 5 * series.nbytes
+    assert client.submit(nodes).result(60) == expected
 
 
 @pytest.mark.parametrize(

@@ -9,11 +9,14 @@ import pandas as pd
 import pyarrow
 import pyresample
 import pytest
+import scipy.sparse
 
 from caravel.protocol import output_forms as limits
 from caravel.protocol.output_forms import CommittedForm
 from caravel.serialization.outputs import reproduce_output, serialize_output
-from caravel.serialization.values import compute_segments_digest, deserialize_value
+from caravel.serialization.task_outputs.output_stability import output_stability
+from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.values import compute_segments_digest, deserialize_value, serialize_value
 from tests import library_outputs as outputs
 from tests.library_outputs import build_masked_pixels, build_noise, build_pixels, build_session
 
@@ -154,15 +157,49 @@ def test_small_masked_array_is_in_the_remainder():
     assert b"".join(reproduce(build_value(), output).segments) == b"".join(output.segments)
 
 
-@pytest.mark.xfail(strict=True, reason="N740: Arrow keeps the bytes below the mask")
 def test_arrow_array_does_not_depend_on_masked_elements():
     output = serialize(pyarrow.array(build_masked_pixels(9000)))
     assert reproduce(pyarrow.array(build_masked_pixels(9000)), output)
 
 
-@pytest.mark.xfail(strict=True, reason="N741: the pickle of a datetime column has its cache")
+@pytest.mark.parametrize(
+    "arrow_type", ["bool", "int8", "uint64", "float16", "float64", "date32", "timestamp[ms]"]
+)
+@pytest.mark.parametrize("start", [0, 3])
+def test_arrow_table_does_not_depend_on_its_null_slots(arrow_type, start):
+    arrow_type, is_valid = pyarrow.type_for_alias(arrow_type), np.arange(9000) % 7 > 0
+
+    def build_table(filler):
+        data = np.where(is_valid, 1, filler).astype(f"u{max(arrow_type.bit_width // 8, 1)}")
+        parts = [is_valid, data.astype(bool) if arrow_type == pyarrow.bool_() else data]
+        buffers = [pyarrow.array(part).buffers()[1] for part in parts]
+        column = pyarrow.Array.from_buffers(arrow_type, 9000, buffers)
+        return pyarrow.table({"area": column[start:], "name": pyarrow.nulls(9000 - start)})
+
+    output = serialize(build_table(0))
+    assert reproduce(build_table(9), output)
+    assert load_output(output).equals(build_table(9))
+    copy_data = b"".join(serialize_value(load_output(output), ReferenceCollector(), False, 1))
+    assert copy_data == b"".join(output.segments)
+
+
+@pytest.mark.parametrize("has_session", [False, True])
+def test_sparse_matrix_of_a_cached_function_survives_a_sort(monkeypatch, has_session):
+    monkeypatch.setattr(output_stability, "has_persistent_values", True)
+    indices = np.arange(2000)[::-1].copy()
+    matrix = scipy.sparse.csr_array((np.arange(2000.0), indices, [0, 2000]))
+    value = matrix, build_pixels(), has_session and build_session()
+    data = b"".join((output := serialize(value)).segments)
+    expected_digest = compute_segments_digest(output.segments)
+    matrix.sort_indices()
+    form = CommittedForm(output.format_version, output.value_digest, output.remainder)
+    assert b"".join(reproduce_output(value, expected_digest, form).segments) == data
+
+
 def test_frame_does_not_depend_on_earlier_reads():
-    frame = pd.DataFrame({"time": pd.date_range("2020", periods=9), "area": 1.5})
+    times = pd.date_range("2020", periods=9)
+    columns = {"time": times, "age": times - times[0], "crop": pd.Categorical(range(9))}
+    frame = pd.DataFrame(columns | {"name": list("abcdefghi"), "area": 1.5})
     output = serialize(frame)
     repr(frame), frame.loc[3]
     assert reproduce(frame, output)

@@ -6,7 +6,7 @@ The remainder of an output with an unverified type is all of it but the buffers 
 from caravel.protocol.limits import KIB, MAX_INLINE_OUTPUT_SIZE, MIB
 from caravel.protocol.structs import FrozenRecord, Record
 
-# 0 is the format of 0.5.0 and earlier. 1 keeps overlapping views, and omits two caches of pandas.
+# 0 is the format of 0.5.0 and earlier. 1 keeps overlapping views, and omits caches and null slots.
 OUTPUT_FORMAT_VERSION = 1
 
 # These limit a compressed remainder. An output whose remainder is larger is stored whole.

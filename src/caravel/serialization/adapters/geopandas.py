@@ -33,6 +33,7 @@ ADAPTER = LibraryAdapter(
     stable_reducers_0_4={"geopandas.base:GeoPandasBase": reduce_data_frame_0_4},
     stable_classes=["GeoDataFrame", "GeoSeries", "GeometryArray", "GeometryDtype"],
     is_geospatial=True,
+    disposable_caches=["_sindex"],
 )
 
 keep_stored_names(__name__)

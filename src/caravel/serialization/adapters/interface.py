@@ -97,6 +97,10 @@ class LibraryAdapter(NamedTuple):
     traits: Mapping[Trait, Collection[str]] = {}  # The base names that have each trait.
     traversable_modules: Collection[str] = ()  # The state of their native types is references.
     cache_attributes: Mapping[str, Collection[str]] = {}  # By base name, those that a read stores.
+    # Attributes of any of its objects that a read fills, and that may be emptied between tasks.
+    disposable_caches: Collection[str] = ()
+    # By class name, fills the caches that cannot be emptied, before an executor's snapshot.
+    cache_fillers: Mapping[str, Callable[[Any], object]] = {}
     # By class name, lists the objects that an instance holds weakly, and its pickle strongly.
     weak_referents: Mapping[str, Callable[[Any], list[Any]]] = {}
     frames: FrameAccess | None = None

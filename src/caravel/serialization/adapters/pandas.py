@@ -1,5 +1,6 @@
 """pandas: added attributes, nullable types, blocks under copy-on-write, options and accessors."""
 
+import copy
 from typing import Any
 
 from caravel.serialization.adapters.interface import LibraryAdapter
@@ -13,6 +14,7 @@ _NULLABLE_TYPE_NAMES = (
 )
 _NULLABLE_DTYPE_NAMES = frozenset(f"{name}Dtype" for name in _NULLABLE_TYPE_NAMES)
 _NULLABLE_ARRAY_NAMES = frozenset({"IntegerArray", "FloatingArray", "BooleanArray"})
+_BACKED_ARRAY_NAMES = frozenset({"Categorical", "DatetimeArray", "StringArray", "TimedeltaArray"})
 _FRAME_FIELD_NAMES = "_attrs", "_geometry_column_name", "_sindex", "_crs"
 _STABLE_CLASS_NAMES = {
     *("DataFrame", "Series", "BlockManager", "SingleBlockManager"),
@@ -67,6 +69,11 @@ def _reduce_output(pickler: Any, value: Any) -> Any:
             state = {key: item for key, item in vars(value).items() if key != "_cache"}
             return *value.__reduce_ex__(PICKLE_PROTOCOL)[:2], state or None
         pickler.unverified_name = "a nullable pandas dtype"
+    elif name in _BACKED_ARRAY_NAMES and pickler.format_version:
+        # A cached function's frame outlasts its task, so any earlier read may have filled it.
+        uncached_array = copy.copy(value)
+        vars(uncached_array).pop("_cache", None)
+        return uncached_array.__reduce_ex__(PICKLE_PROTOCOL)
     return NotImplemented
 
 
@@ -84,5 +91,7 @@ ADAPTER = LibraryAdapter(
         ],
     },
     traversable_modules=["pandas._libs.arrays", "pandas._libs.internals"],
+    disposable_caches=["_cache", "_dtypes_cache", "_interleaved_dtype", "_item_cache"],
+    cache_fillers={"BlockManager": lambda manager: manager.blknos},
     frames=FRAME_ACCESS,
 )

@@ -27,6 +27,26 @@ def _reduce_arrow_array(array: Any) -> Any:
         return NotImplemented
 
 
+def _clear_null_slots(pickler: Any, array: Any) -> Any:
+    """Their bytes are no part of the value, and may come from below the mask of an input."""
+    pyarrow = sys.modules["pyarrow"]
+    is_output = pickler.format_version and pickler.references is None
+    if not (is_output and isinstance(array, pyarrow.Array) and array.null_count):
+        return NotImplemented
+    types = pyarrow.types
+    if types.is_null(array.type) or not types.is_primitive(array.type) or array.type.bit_width > 64:
+        return NotImplemented
+    if array.type == pyarrow.bool_():
+        values = array.fill_null(False)
+    else:
+        values = array.view(f"uint{array.type.bit_width}").fill_null(0)
+    parts = (pyarrow.concat_arrays([item]) for item in (array.is_valid(), values))
+    buffers = [part.buffers()[1] for part in parts]
+    return pyarrow.Array.from_buffers(
+        array.type, len(array), buffers, array.null_count
+    ).__reduce__()
+
+
 def build_arrow_buffer(base: Any, offset: int, size: int) -> Any:
     data = base.ravel("K").view("u1")[offset : offset + size]
     return importlib.import_module("pyarrow").py_buffer(data)
@@ -49,6 +69,7 @@ ADAPTER = LibraryAdapter(
     stable_reducers={"pyarrow.lib:Array": _reduce_arrow_array},
     stable_reducers_0_4={"pyarrow.lib:Array": _reduce_arrow_array},
     stable_classes=True,
+    reduce_output=_clear_null_slots,
     traits={
         "view": [
             *("Array", "Buffer", "ChunkedArray", "DataType", "Dataset"),

@@ -19,17 +19,19 @@ from caravel.serialization.task_state.live_state import active
 MIN_SAVED_SIZE = 64 * KIB
 
 
-def reduce_overlapping_view(view: Array, wrap_buffer: Callable[[memoryview], object]) -> Any:
-    """Return a reduction with each distinct element once and no gaps, or `NotImplemented`."""
+def reduce_overlapping_view(
+    view: Array, wrap_buffer: Callable[[memoryview], object], is_guarded: bool = True
+) -> Any:
+    """Return a reduction with each distinct element once and no gaps, or `NotImplemented`.
+
+    With `is_guarded`, a task fails if it changes the loaded view.
+    """
     if view.nbytes < MIN_SAVED_SIZE or view.dtype.hasobject or is_writable_map(view):
         return NotImplemented
-    strides, lengths, placements = _merge_axes(view)
+    _, lengths, placements = _merge_axes(view)
     if (view.size - math.prod(lengths)) * view.itemsize < MIN_SAVED_SIZE:
         return NotImplemented
-    ascending_view = view[tuple(slice(None, None, -1 if x < 0 else 1) for x in view.strides)]
-    # `as_strided` fails for a dtype that the array interface cannot describe.
-    items = as_strided(ascending_view.view(f"V{view.itemsize}"), lengths[::-1], strides[::-1])
-    base = np.ascontiguousarray(items.view(view.dtype))
+    base = np.ascontiguousarray(view_distinct_items(view))
     offset, view_strides = 0, [0] * view.ndim
     for axis, (base_axis, step) in placements.items():
         view_strides[axis] = step * math.prod(lengths[:base_axis]) * view.itemsize
@@ -39,7 +41,18 @@ def reduce_overlapping_view(view: Array, wrap_buffer: Callable[[memoryview], obj
     dtype = get_dtype_code(view.dtype) or view.dtype
     layout = offset, dtype, view.shape, tuple(view_strides)
     base_reduction = Reduction(*reduce_array(base, wrap_buffer))
-    return build_overlapping_view, (base_reduction, *layout)
+    if is_guarded:
+        return build_overlapping_view, (base_reduction, *layout)
+    return build_view, (base_reduction, *layout, False)
+
+
+def view_distinct_items(view: Array) -> Array:
+    """Return a view of the same elements, without the repeats that whole axes cause."""
+    strides, lengths, _ = _merge_axes(view)
+    ascending_view = view[tuple(slice(None, None, -1 if x < 0 else 1) for x in view.strides)]
+    # `as_strided` fails for a dtype that the array interface cannot describe.
+    items = as_strided(ascending_view.view(f"V{view.itemsize}"), lengths[::-1], strides[::-1])
+    return items.view(view.dtype)
 
 
 def build_overlapping_view(base: Array, offset: int, dtype: Any, shape: Any, strides: Any) -> Array:

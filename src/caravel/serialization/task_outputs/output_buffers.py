@@ -16,7 +16,6 @@ import numpy as np
 import xxhash
 
 from caravel.protocol.limits import KIB, MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.adapters.registry import list_base_adapters
 from caravel.serialization.memory.array_memory import Array
 from caravel.serialization.memory.arrays import list_axes_in_memory_order
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
@@ -25,6 +24,7 @@ from caravel.serialization.pickling.columns import MIN_OUT_OF_BAND_SIZE
 from caravel.serialization.task_outputs.output_pickler import OutputPickler
 from caravel.serialization.task_outputs.output_stability import (
     has_stable_instances,
+    has_unstable_arrays,
     output_stability,
 )
 from caravel.serialization.task_state.buffers import find_memory_owner
@@ -134,8 +134,8 @@ def _collect_owner_ids(value: object) -> set[int]:
         if cls is types.FunctionType:
             pending += (item.__closure__, min_size), (item.__defaults__, min_size)
         elif (inner_size := _get_min_array_size(cls)) is not None:
-            if inner_size and output_stability.has_persistent_values:
-                continue  # An earlier task may have cached an array of any size in it.
+            if output_stability.has_persistent_values and (inner_size or has_unstable_arrays(cls)):
+                continue  # An earlier task may have cached or sorted an array of any size in it.
             add_items = pending.extendleft if inner_size else pending.extend
             add_items(zip(gc.get_referents(item), itertools.repeat(max(min_size, inner_size))))
     return owner_ids
@@ -146,7 +146,7 @@ def _get_min_array_size(cls: type) -> int | None:
     """Return the size from which the arrays inside an instance are recomputed, or else None."""
     if has_stable_instances(cls) or get_package_name(cls) in sys.stdlib_module_names:
         return 0
-    if any(adapter.has_unstable_arrays for adapter, _ in list_base_adapters(cls)):
+    if has_unstable_arrays(cls):
         return None
     is_user_class = get_module_kind(cls.__module__) in USER_KINDS or get_copied_class_token(cls)
     return 0 if is_user_class else _MIN_LIBRARY_ARRAY_SIZE

@@ -12,7 +12,7 @@ from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT, MIB
 from caravel.protocol.output_forms import MAX_TYPE_NAME_LENGTH
-from caravel.serialization.adapters.registry import get_adapter
+from caravel.serialization.adapters.registry import get_adapter, list_base_adapters
 from caravel.serialization.modules.locations import SCRIPT_NAMES, USER_KINDS, get_module_kind
 from caravel.serialization.pickling.custom_states import omits_attributes
 from caravel.serialization.pickling.reducers import get_global_name
@@ -65,6 +65,9 @@ class OutputStability:
         """A read fills `.rio`, a column's cache, or a `fill_value`, which slices inherit."""
         if self.has_persistent_values and (has_masked_arrays or _has_geospatial_type(object_types)):
             self.mark_unverified("masked or geospatial data, beside a cached or setup function")
+        if self.has_persistent_values and any(map(has_unstable_arrays, object_types)):
+            # A read sorts the indices of a sparse matrix in place.
+            self.mark_unverified("a sparse matrix, beside a cached or setup function")
 
     def mark_unverified(self, name: str) -> None:
         self.unverified_name = self.unverified_name or name
@@ -76,6 +79,11 @@ class OutputStability:
             if type(segment) is bytes or len(segment) <= _MAX_SEARCHED_BUFFER_SIZE
         ):
             self.mark_unverified("a path of package data")
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def has_unstable_arrays(cls: type) -> bool:
+    return any(adapter.has_unstable_arrays for adapter, _ in list_base_adapters(cls))
 
 
 def _has_geospatial_type(object_types: Iterable[type]) -> bool:

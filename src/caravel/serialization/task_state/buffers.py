@@ -99,6 +99,10 @@ def get_array_monitor(array: Any) -> ArrayMonitor:
     if not array.flags.forc and array.nbytes >= MIN_TRACKED_SIZE and is_array(array.base):
         array = array.base
     array = sys.modules["numpy"].asarray(array)
+    if not array.flags.forc and array.nbytes >= MIN_TRACKED_SIZE:  # It may be a rolling window.
+        from caravel.serialization.memory.array_views import view_distinct_items  # Imports NumPy.
+
+        array = view_distinct_items(array)
     if array.nbytes < MIN_TRACKED_SIZE or not array.flags.forc:
         return ArrayMonitor(array)
     key = _describe_memory(array)

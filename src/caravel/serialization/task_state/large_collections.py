@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import pickle
+import sys
 import types
 import weakref
 from collections.abc import Callable, Collection, Iterable
@@ -11,7 +12,7 @@ from typing import Any
 from caravel.serialization.adapters.interface import StorageReducer, TensorAccess
 from caravel.serialization.arguments.shared_objects import find_nan_paths
 from caravel.serialization.modules.setup_registry import setups
-from caravel.serialization.pickling.canonical import NUMBER_TYPES, ValuePickler
+from caravel.serialization.pickling.canonical import NUMBER_TYPES, ValuePickler, wrap_buffer
 from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL, CodePickler
 from caravel.serialization.task_state.buffers import (
     copy_buffer,
@@ -147,6 +148,16 @@ class StatePickler(ValuePickler):
             if type(part) is tuple:  # Nothing else holds it, so it needs no canonical form.
                 self._reduction_parts[id(part)] = part
         return reduction
+
+    def _reduce_array(self, value: Any) -> Any:
+        if type(value) is sys.modules["numpy"].ndarray and not value.flags.forc:
+            from caravel.serialization.memory.array_views import reduce_overlapping_view
+
+            # As for any global, the executor loads the function again after a change.
+            reduction = reduce_overlapping_view(value, wrap_buffer, is_guarded=False)
+            if reduction is not NotImplemented:
+                return reduction
+        return super()._reduce_array(value)
 
     def _create_tensor_reducer(
         self, tensors: TensorAccess, shared_keys: Collection[int]

@@ -4,15 +4,9 @@ import functools
 import types
 from typing import Any
 
+from caravel.serialization.adapters.registry import get_adapter, list_base_adapters
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.snapshot import get_instance_dict
-from caravel.serialization.user_classes.classes import get_package_name
-
-# By package, the attributes that its objects compute from their others.
-_CACHE_NAMES = {
-    "pandas": ("_cache", "_item_cache", "_dtypes_cache", "_interleaved_dtype"),
-    "geopandas": ("_sindex",),
-}
 
 
 class LibraryCaches:
@@ -29,8 +23,8 @@ class LibraryCaches:
         if not (names := _list_cache_names(cls)):
             return
         self.has_objects, attributes = True, get_instance_dict(value)
-        if cls.__name__ == "BlockManager":
-            _ = value.blknos  # It fills two native fields that are not caches of one read.
+        if fill_caches := get_adapter(cls.__module__).cache_fillers.get(cls.__name__):
+            fill_caches(value)
         for name in names:
             is_native = type(getattr(cls, name, None)) is types.GetSetDescriptorType
             cache = getattr(value, name) if is_native else (attributes or {}).get(name, ABSENT)
@@ -52,6 +46,5 @@ class LibraryCaches:
 
 
 @functools.lru_cache(1024)
-def _list_cache_names(cls: type) -> list[str]:
-    package_names = set(map(get_package_name, cls.__mro__))
-    return [name for key, names in _CACHE_NAMES.items() if key in package_names for name in names]
+def _list_cache_names(cls: type) -> set[str]:
+    return {name for adapter, _ in list_base_adapters(cls) for name in adapter.disposable_caches}
