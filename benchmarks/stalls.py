@@ -5,11 +5,9 @@ benchmarks/isolated python -m benchmarks.stalls --link-mbit 960
 
 import argparse
 import contextlib
-import itertools
 import os
 import signal
 import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
@@ -24,17 +22,6 @@ from caravel.cluster.polling import poll_until
 
 FAULT_DELAY_S = 0.2  # From the start of a transfer.
 SETTLING_S = 12.0  # Suspicions and verdicts of the previous fault end within this time.
-IMPORT_SOURCE = """
-import os, time
-try:
-    os.mkdir({marker!r})
-    time.sleep({duration_s})
-except FileExistsError:
-    pass
-
-def get_size(data):
-    return len(data)
-"""
 
 
 def get_namespace(process_id: int) -> str:
@@ -67,6 +54,7 @@ class StallBench:
         self.client = caravel.connect(cluster.address)
         self.faults = contextlib.ExitStack()
         self.directory = ""
+        self._cluster_file = cluster.address
         self._options = options
         self._size = int(options.mb * 1e6)
         self._names = {
@@ -76,7 +64,6 @@ class StallBench:
         [self._reader_namespace] = [
             x for x, name in self._names.items() if name == f"worker{options.store_hosts + 1}"
         ]
-        self._import_indices = itertools.count()
 
     def time_scenario(self, name: str, fault: str) -> tuple[float, int]:
         with tempfile.TemporaryDirectory() as self.directory:
@@ -94,18 +81,13 @@ class StallBench:
         return duration_s, execution_count
 
     def run_executor_start(self, fault: str) -> caravel.Run:
-        """The first import of the function's module, on any worker, hangs."""
-        name = f"stalled_{next(self._import_indices)}"
-        marker = f"{self.directory}/imported"
-        source = IMPORT_SOURCE.format(marker=marker, duration_s=self._options.timeout_s)
-        Path(self.directory, f"{name}.py").write_text(source)
-        os.mkdir(marker)
-        sys.path.append(self.directory)
-        function = caravel.task(__import__(name).get_size)
-        node = function.bind(self._bind_producer())
-        if fault != "none":
-            os.rmdir(marker)
-        return self.client.submit([node])
+        """A new client needs new executors, and the processes that fork them are stopped."""
+        self.client.close()
+        self.client = caravel.connect(self._cluster_file)
+        for process in psutil.process_iter() if fault == "stop" else ():
+            if process.name().startswith(("template", "spawner")):
+                process.suspend()
+        return self.client.submit([read_bytes.bind(self.directory, self._bind_producer())])
 
     def run_fetch(self, fault: str) -> caravel.Run:
         return self._run_readers(fault, has_copy=False)
@@ -191,7 +173,7 @@ class StallBench:
 
 
 SCENARIOS = {
-    "executor_start": ["hang"],
+    "executor_start": ["stop"],
     "fetch": ["stop", "trickle"],
     "fetch_with_copy": ["stop", "trickle"],
     "literal": ["stop", "trickle"],
@@ -204,7 +186,7 @@ def main() -> None:
     add_engine_arguments(parser, workers=6, slots=1)
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--mb", type=float, default=60, help="the size of the transfer")
-    parser.add_argument("--trickle-mbit", type=int, default=16)
+    parser.add_argument("--trickle-mbit", type=int, default=40)
     parser.add_argument("--timeout-s", type=float, default=15, help="the fault ends after this")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
@@ -217,7 +199,7 @@ def main() -> None:
                 for _ in range(options.repeats):
                     duration_s, execution_count = bench.time_scenario(name, fault)
                     results.append(f"{duration_s:.2f} s ({execution_count} executions)")
-                    time.sleep(0 if fault in ("none", "hang") else SETTLING_S)
+                    time.sleep(0 if fault == "none" else SETTLING_S)
                 print(f"{name}, {fault}: {', '.join(results)}", flush=True)
         bench.client.close()
 

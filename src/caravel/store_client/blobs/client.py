@@ -185,6 +185,7 @@ class BlobClient:
     ) -> memoryview:
         async def download_blob(link: BlobLink, silence_timeout_s: float) -> memoryview:
             download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s, read_token)
+            download.list_links = functools.partial(self.list_links, shard_index)
             if window is not None:
                 download.reserve_link = lambda: window
             async with semaphore or contextlib.nullcontext():

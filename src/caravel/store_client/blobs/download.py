@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 
 from caravel.protocol.blob_messages import (
+    BlobResult,
     Chunk,
     ReadChunk,
     ReportCorruption,
@@ -23,6 +24,7 @@ from caravel.protocol.limits import (
 )
 from caravel.store_client.blobs.concurrency import run_pipelined
 from caravel.store_client.blobs.link import BlobLink
+from caravel.store_client.blobs.read_monitor import LinkLister
 from caravel.store_client.blobs.verification import BlobVerifier
 
 _MADV_POPULATE_WRITE = 23
@@ -36,7 +38,7 @@ SizeRecorder = Callable[[int], object]
 
 
 class ReplicaDownload:
-    """One attempt to read a blob from one replica."""
+    """One attempt to read a blob from one replica. It continues on a faster one of `list_links`."""
 
     def __init__(
         self,
@@ -50,6 +52,7 @@ class ReplicaDownload:
         self.reserve_link: Callable[[], AbstractAsyncContextManager[SizeRecorder | None]] = (
             contextlib.nullcontext
         )
+        self.list_links: LinkLister = list
         self._link = link
         self._initial_failure_count = link.failure_count
         self._run_id = run_id
@@ -73,16 +76,30 @@ class ReplicaDownload:
     async def read_chunk(self, offset: int) -> Chunk:
         request = ReadChunk(self._run_id, self._blob_id, offset, self._read_token)
         request.disk_timeout_s = _DISK_TIMEOUT_FACTOR * self._silence_timeout_s
-        async with self.reserve_link() as record_size, self._link.read_slots:
-            if offset == 0 and self._link.failure_count != self._initial_failure_count:
-                # Each queued read would otherwise wait for its own timeout, a few at a time.
-                raise BlobTransferError(f"address={self._link.address} has just failed a request")
-            result = await self._link.send_request(request, self._silence_timeout_s)
+        async with self.reserve_link() as record_size:
+            while (result := await self._send_read(request)) is None:
+                pass
             if record_size is not None and isinstance(result, Chunk):
                 record_size(len(result.data))
         if not isinstance(result, Chunk):
             raise BlobMissingError(f"address={self._link.address} has no copy")
         return result
+
+    async def _send_read(self, request: ReadChunk) -> BlobResult | None:
+        """Return None if the request must be sent again, to the current link."""
+        link = self._link
+        async with link.read_slots:
+            faster_link = link.read_monitor.get_faster_link()
+            if faster_link is not None and faster_link in self.list_links():
+                self._link, self._initial_failure_count = faster_link, faster_link.failure_count
+            if link is not self._link:
+                return None
+            if request.offset == 0 and link.failure_count != self._initial_failure_count:
+                # Each queued read would otherwise wait for its own timeout, a few at a time.
+                raise BlobTransferError(f"address={link.address} has just failed a request")
+            return await link.read_monitor.send_read(
+                request, self._silence_timeout_s, self.list_links
+            )
 
     async def stream_chunks(
         self, first_chunk: Chunk, on_chunk: Callable[[int, memoryview], Awaitable[None]]

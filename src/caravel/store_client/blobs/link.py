@@ -17,6 +17,7 @@ from caravel.protocol.blob_messages import (
     Grant,
     RequestBody,
     RequestRefused,
+    WriteChunk,
 )
 from caravel.protocol.errors import (
     AuthenticationError,
@@ -25,6 +26,7 @@ from caravel.protocol.errors import (
     IncompatibleVersionError,
 )
 from caravel.protocol.identifiers import BlobId
+from caravel.store_client.blobs.read_monitor import ReadMonitor
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
 from caravel.transport.credentials import Credentials
 from caravel.transport.handshake import get_shard_channel
@@ -48,6 +50,8 @@ class BlobLink:
         self.read_tokens = OrderedDict[BlobId, bytes]()
         self._channel = get_shard_channel(BLOB_CHANNEL, shard_index)
         self.read_slots = asyncio.Semaphore(limits.MAX_BLOB_READS_PER_CONNECTION)
+        self.read_monitor = ReadMonitor(self)
+        self.written_size = 0  # Of all streamed uploads. Grants tie it to the bytes that arrive.
         self.failure_count = 0
         self.full_disk_count = 0  # Of the requests that were refused for lack of space.
         self.grant_handlers: dict[int, Callable[[int], None]] = {}  # By upload ID.
@@ -101,9 +105,11 @@ class BlobLink:
     def send_notice(self, message: ClientToBlobServer) -> None:
         """Send a message that has no reply. It is dropped while the link is disconnected."""
         if self._connection is not None:
+            self.written_size += len(message.data) if type(message) is WriteChunk else 0
             self._connection.send(message)
 
     def close(self) -> None:
+        self.read_monitor.close()
         if self._connect_task is not None:
             self._connect_task.cancel()
         if self._connection is not None:

@@ -8,10 +8,11 @@ from typing import NamedTuple
 
 from caravel.protocol.blob_messages import Ping
 from caravel.protocol.errors import BlobTransferError, SharedBlobStorageError
-from caravel.protocol.limits import MIB
+from caravel.protocol.limits import BLOB_CHUNK_SIZE, MIB
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store_client.blobs.concurrency import cancel_tasks
 from caravel.store_client.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink
+from caravel.store_client.blobs.read_monitor import MIN_SPEEDUP
 from caravel.store_client.blobs.sending import BufferSource, ReplicaUpload, UploadPart
 
 # Calls its second argument with the link of a replica index until that succeeds.
@@ -23,6 +24,8 @@ MAX_UNRELAYED_SIZE = 4 * MIB
 _MIN_EXPECTED_RATE = 40e6
 _PING_INTERVAL_S = 0.15
 _STRAGGLER_TIMEOUT_S = 0.5
+_RATE_INTERVAL_S = 0.15
+_MIN_REMAINING_S = 1.0
 
 
 class Lag(NamedTuple):
@@ -36,8 +39,8 @@ class MajorityUpload:
     """The first majority of `links` gets the streamed blobs, the large ones through one relay.
 
     The other replicas copy them once they are referenced. If the upload stalls, they get them
-    at the lowest priority. If they finish first even so, or if a replica fails or is silent,
-    the writer sends to every replica itself.
+    at the lowest priority. If they finish first even so, or if a replica fails, is silent
+    or trickles, the writer sends to every replica itself.
     """
 
     def __init__(self, links: dict[int, BlobLink], parts: list[UploadPart], retry: Retrier) -> None:
@@ -68,6 +71,8 @@ class MajorityUpload:
                     uploads[self._send_as_hedge(index)] = index
             for index in (first_index, *relayed_indices) if is_relayed else ():
                 uploads[self._detect_silence(index)] = index
+            if is_relayed and len(other_indices) > len(relayed_indices):
+                uploads[self._detect_trickle(first_index, other_indices[-1])] = other_indices[-1]
         else:
             uploads = {self._send_directly(index): index for index in self._links}
         tasks = {asyncio.create_task(upload): index for upload, index in uploads.items()}
@@ -109,6 +114,35 @@ class MajorityUpload:
             except (BlobTransferError, *REJECTION_ERRORS):
                 self._is_direct.set()
             await asyncio.sleep(_PING_INTERVAL_S)
+        return None
+
+    async def _detect_trickle(self, index: int, spare_index: int) -> BlobReceipt | None:
+        """If the upload is late, a short one to a spare replica shows whose link limits it."""
+        link, spare_link = self._links[index], self._links[spare_index]
+        end_size = link.written_size + self._streamed_size
+
+        async def measure_sizes() -> tuple[int, int]:
+            size, spare_size = link.written_size, spare_link.written_size
+            await asyncio.sleep(_RATE_INTERVAL_S)
+            return link.written_size - size, spare_link.written_size - spare_size
+
+        await asyncio.sleep(HEDGE_DELAY_S + self.expected_s)
+        delay_s = 4 * HEDGE_DELAY_S
+        while index not in self._receipts and not self._is_direct.is_set():
+            size, _ = await measure_sizes()
+            if (end_size - link.written_size) * _RATE_INTERVAL_S <= _MIN_REMAINING_S * size:
+                continue
+            trial = asyncio.create_task(self._send_directly(spare_index, is_background=True))
+            try:
+                await asyncio.sleep(_RATE_INTERVAL_S)  # The first grant only fills buffers.
+                size, spare_size = await measure_sizes()
+                if trial.done() or spare_size > MIN_SPEEDUP * max(size, BLOB_CHUNK_SIZE // 2):
+                    self._is_direct.set()
+                    return trial.result() if trial.done() else None
+            finally:
+                await cancel_tasks([trial])
+            await asyncio.sleep(delay_s)
+            delay_s *= 4
         return None
 
     async def _send_after_failure(self, index: int) -> BlobReceipt | None:
