@@ -28,6 +28,11 @@ def get_namespace(process_id: int) -> str:
     return os.readlink(f"/proc/{process_id}/ns/net")
 
 
+def is_fork_server(arguments: list[str] | None) -> bool:
+    """Its templates and executors have its command line."""
+    return "caravel.executor.templates" in (arguments or ())
+
+
 def record_execution(directory: str, name: str) -> None:
     with open(f"{directory}/{name}", "a") as file:
         file.write(f"{get_namespace(os.getpid())}\n")
@@ -84,9 +89,12 @@ class StallBench:
         """A new client needs new executors, and the processes that fork them are stopped."""
         self.client.close()
         self.client = caravel.connect(self._cluster_file)
-        for process in psutil.process_iter() if fault == "stop" else ():
-            if process.name().startswith(("template", "spawner")):
-                process.suspend()
+        servers = [x for x in psutil.process_iter(["cmdline"]) if is_fork_server(x.info["cmdline"])]
+        server_ids = {process.pid for process in servers}
+        for process in servers if fault == "stop" else ():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if process.ppid() in server_ids:
+                    process.suspend()
         return self.client.submit([read_bytes.bind(self.directory, self._bind_producer())])
 
     def run_fetch(self, fault: str) -> caravel.Run:

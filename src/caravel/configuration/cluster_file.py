@@ -2,7 +2,6 @@
 
 import os
 import re
-import tomllib
 import urllib.parse
 from collections import Counter
 from collections.abc import Callable
@@ -13,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from caravel.configuration.private_files import read_private_text, write_private_file
+from caravel.configuration.toml_text import parse_toml
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.protocol.limits import MAX_SHARD_COUNT
 from caravel.protocol.shard_map import ShardMap, ShardVersion
@@ -48,11 +48,23 @@ class ObjectStorageConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defau
                 f"endpoint={self.endpoint!r} must have the form https://HOST[:PORT] or "
                 "http://HOST[:PORT]"
             )
+        if not (self.endpoint or self.region):
+            raise ConfigurationError(
+                "region='' names no Amazon S3 region; omit it, or set endpoint"
+            )
+        segments = self.prefix.strip("/").split("/") if self.prefix.strip("/") else []
+        if any(x in ("", ".", "..") or re.search(r"[\x00-\x1f\x7f]", x) for x in segments):
+            raise ConfigurationError(
+                f"prefix={self.prefix!r} must be a path in the bucket, such as 'maps/production', "
+                "without s3://, control characters, or a segment that is empty, '.' or '..'"
+            )
 
 
 def _is_http_url(text: str) -> bool:
     try:
         url = urllib.parse.urlsplit(text)
+        if "?" in text or "#" in text:
+            return False
         return url.scheme in ("http", "https") and bool(url.hostname) and url.port != 0
     except ValueError:
         return False
@@ -130,16 +142,18 @@ def load_cluster_config(cluster_file: str | Path | None = None) -> ClusterConfig
         ) from None
     except UnicodeDecodeError:
         raise ConfigurationError(f"cluster_file={path} is not UTF-8; save it as UTF-8") from None
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError, ConfigurationError) as error:
+    except (ValueError, msgspec.ValidationError, ConfigurationError) as error:
         raise ConfigurationError(f"cluster_file={path} is invalid: {error}") from None
-    return _convert_paths(config, lambda file: os.path.normpath(path.parent / file))
+    return _convert_paths(
+        config, lambda file: os.path.normpath(path.parent / os.path.expanduser(file))
+    )
 
 
 def load_object_storage_config(path: Path) -> ObjectStorageConfig:
     """Read a TOML file of `ObjectStorageConfig` fields. `credentials_file` is relative to it."""
     try:
-        storage = msgspec.toml.decode(path.read_text("utf-8-sig"), type=ObjectStorageConfig)
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        storage = msgspec.convert(parse_toml(path.read_text("utf-8-sig")), ObjectStorageConfig)
+    except (OSError, ValueError, ConfigurationError) as error:
         raise ConfigurationError(f"cannot read object_storage={path}: {error}") from None
     if not storage.bucket or "://" in storage.bucket:
         raise ConfigurationError(
@@ -176,7 +190,7 @@ def validate_shards(shards: list[list[str]]) -> None:
 
 
 def _decode_cluster_config(text: str) -> ClusterConfig:
-    document = tomllib.loads(text)
+    document = parse_toml(text)
     format_version = document.pop("format_version", None)
     if type(format_version) is not int:
         raise ConfigurationError(

@@ -23,6 +23,7 @@ from pathlib import Path, PurePosixPath
 import msgspec
 
 from caravel.configuration.cluster_file import ObjectStorageConfig
+from caravel.configuration.toml_text import parse_toml
 from caravel.protocol.blob_messages import Chunk, MultipartUrls, ObjectUrls, SavedObject
 from caravel.protocol.errors import BlobTransferError, ConfigurationError
 from caravel.protocol.identifiers import BlobId
@@ -69,6 +70,12 @@ class _AccessKey(msgspec.Struct, forbid_unknown_fields=True):
     access_key_id: str
     secret_access_key: str
 
+    def __post_init__(self) -> None:
+        for name in self.__struct_fields__:
+            setattr(self, name, value := getattr(self, name).strip())
+            if not (value and value.isascii() and value.isprintable()):
+                raise ValueError(f"{name} must be printable ASCII text, and not empty")
+
 
 @contextlib.contextmanager
 def _hide_aws_variables() -> Iterator[None]:
@@ -86,7 +93,7 @@ def open_bucket(
 ) -> S3Store:
     try:
         text = Path(config.credentials_file).read_text("utf-8-sig")
-        key = msgspec.toml.decode(text, type=_AccessKey)
+        key = msgspec.convert(parse_toml(text), _AccessKey)
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise ConfigurationError(
             f"cannot read credentials_file={config.credentials_file}: {error}; it must be a TOML "
@@ -101,7 +108,10 @@ def open_bucket(
         access_key_id=key.access_key_id,
         secret_access_key=key.secret_access_key,
         disable_bulk_delete=True,  # Some services lack DeleteObjects.
-        client_options={"allow_http": endpoint.startswith("http://"), "timeout": _REQUEST_TIMEOUT},
+        client_options={
+            "allow_http": endpoint.lower().startswith("http://"),
+            "timeout": _REQUEST_TIMEOUT,
+        },
         # Clients retry until their own timeout, and can report only errors that reach them.
         retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=10)},
     )
