@@ -51,7 +51,7 @@ class RunHomes:
         groups, run = self._groups, self._run
         group_index = groups.group_indices[task_index]
         if not groups.local_input_counts[task_index]:
-            return self._homes.get(group_index)
+            return self._find_only_producer(task_index) or self._homes.get(group_index)
         if collector := self.collectors.get(task_index):
             return collector
         input_indices = run.get_inputs(task_index)
@@ -152,8 +152,7 @@ class RunHomes:
             if home is None and len(successors) <= MAX_NARROW_DEGREE and not local_count:
                 is_wide = input_count > MAX_NARROW_DEGREE
                 if is_wide or input_count * output.size >= MIN_COLLECTED_SIZE:
-                    if is_wide or not self._has_all_inputs(output.holder, join_index):
-                        opened_indices.append(join_index)
+                    opened_indices.append(join_index)
                 elif (owner := self._find_last_committer(join_index)) and can_collect(
                     owner, join_index
                 ):
@@ -189,10 +188,20 @@ class RunHomes:
         times.update(dict.fromkeys(indices, now + REOPEN_INTERVAL_S))
         return indices
 
-    def _has_all_inputs(self, worker_id: WorkerId | None, join_index: int) -> bool:
-        """Such a join needs no collector, which would also stay its home if the inputs moved."""
-        input_indices = self._run.get_inputs(join_index)
-        return all(self._find_expected_worker(index) == worker_id for index in input_indices)
+    def _find_only_producer(self, join_index: int) -> WorkerId | None:
+        """Return the worker that has or will have every input of a narrow join, its only reader.
+
+        On any other worker the join would move all of them, and they would wait for that one.
+        """
+        run = self._run
+        if not 1 < run.graph.count_inputs(join_index) <= MAX_NARROW_DEGREE:
+            return None
+        input_indices, reader_counts = run.get_inputs(join_index), run.record.pending_reader_counts
+        worker_id = self._find_expected_worker(input_indices[0])
+        for index in input_indices:
+            if reader_counts[index] != 1 or self._find_expected_worker(index) != worker_id:
+                return None
+        return worker_id
 
     def _find_last_committer(self, join_index: int) -> WorkerId | None:
         """Return the owner of the join's only uncommitted input, unless that is a broadcast."""
