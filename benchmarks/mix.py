@@ -20,7 +20,7 @@ from collections import Counter
 from typing import Any
 
 from benchmarks.engines import add_engine_arguments, load_engine
-from benchmarks.engines.caravel_clusters import FAULT_NAMES
+from benchmarks.engines.caravel_clusters import CAPPED_FAULT_NAME, FAULT_NAMES
 from benchmarks.harness.hosts import get_address
 from benchmarks.harness.load import (
     BUILD_LEAD_S,
@@ -52,7 +52,12 @@ def parse_options() -> argparse.Namespace:
     add_engine_arguments(parser, workers=500, slots=8)
     add_mix_arguments(parser)
     parser.set_defaults(rate=7500)
-    parser.add_argument("--fault", choices=["none", *FAULT_NAMES], default="kill-worker")
+    parser.add_argument(
+        "--fault",
+        choices=["none", *FAULT_NAMES, CAPPED_FAULT_NAME],
+        default="kill-worker",
+        help=f"{CAPPED_FAULT_NAME} needs --link-mbit",
+    )
     parser.add_argument("--table", action="store_true", help="also print the table as Markdown")
     options = parser.parse_args()
     if options.engine != "caravel" or options.cluster:

@@ -7,7 +7,6 @@ import argparse
 import contextlib
 import os
 import random
-import subprocess
 import tempfile
 import time
 from collections import Counter
@@ -17,7 +16,7 @@ import psutil
 
 import caravel
 from benchmarks.engines import add_engine_arguments
-from benchmarks.engines.caravel_clusters import CappedCluster
+from benchmarks.engines.caravel_clusters import NOTICE_S, CappedCluster
 from caravel.cluster.polling import poll_until
 
 SEED_SIZE = 16
@@ -47,25 +46,6 @@ def read_sent_mb(worker_index: int, options: argparse.Namespace) -> float:
     return psutil.net_io_counters(pernic=True)[name].bytes_recv / 1e6
 
 
-def drain_workers(
-    cluster: CappedCluster, indices: list[int], options: argparse.Namespace
-) -> list[float | None]:
-    """Return the duration of each drain, or None if the notice has ended first."""
-    supervisors: list[subprocess.Popen] = [cluster.worker_supervisors[x] for x in indices]
-    durations_s: list[float | None] = [None] * len(indices)
-    start_time = time.monotonic()
-    for supervisor in supervisors:
-        supervisor.terminate()
-    while None in durations_s and (elapsed_s := time.monotonic() - start_time) < options.notice_s:
-        for position, supervisor in enumerate(supervisors):
-            if durations_s[position] is None and supervisor.poll() is not None:
-                durations_s[position] = round(elapsed_s, 1)
-        time.sleep(0.05)
-    for supervisor in supervisors:
-        supervisor.kill()
-    return durations_s
-
-
 def measure_notice(cluster: CappedCluster, options: argparse.Namespace, directory: Path) -> None:
     log_file, gate_file = directory / "executions", directory / "gate"
     log_file.touch()
@@ -86,7 +66,7 @@ def measure_notice(cluster: CappedCluster, options: argparse.Namespace, director
         namespaces = [Path(f"/run/netns/worker{options.store_hosts + x}") for x in indices]
         held_mb = [tile_counts[path.stat().st_ino] * options.tile_mb for path in namespaces]
         start_mb = [read_sent_mb(index, options) for index in indices]
-        durations_s = drain_workers(cluster, indices, options)
+        durations_s = cluster.drain_workers(indices, options.notice_s)
         sent_mb = [
             round(read_sent_mb(x, options) - y) for x, y in zip(indices, start_mb, strict=True)
         ]
@@ -104,7 +84,7 @@ def main() -> None:
     parser.add_argument("--held-mb", type=float, default=200, help="needed outputs per worker")
     parser.add_argument("--tile-mb", type=float, default=3)
     parser.add_argument("--runs", type=int, default=1)
-    parser.add_argument("--notice-s", type=float, default=30)
+    parser.add_argument("--notice-s", type=float, default=NOTICE_S)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     with contextlib.closing(CappedCluster(options)) as cluster:

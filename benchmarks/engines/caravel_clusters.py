@@ -28,6 +28,8 @@ from caravel.protocol.identifiers import get_worker_address
 from caravel.transport.metrics import LATENCY_BOUNDS_S
 
 FAULT_NAMES = "kill-worker", "pause-worker", "lose-machine", "kill-leader", "pause-leader"
+CAPPED_FAULT_NAME = "drain-tenth"
+NOTICE_S = 30.0
 FAULT_DURATION_S = 5.0
 # A lost machine resets no connection, so its workers are paused beyond every timeout, then killed.
 MACHINE_LOSS_DURATION_S = 9.0
@@ -188,6 +190,33 @@ class CappedCluster(SingleMachineCluster):
         )
         self.worker_supervisors = list(map(self._start_worker, range(options.workers)))
         self._wait_for_workers()
+
+    def inject_fault(self, fault_name: str, generator: random.Random) -> float:
+        if fault_name != CAPPED_FAULT_NAME:
+            return super().inject_fault(fault_name, generator)
+        worker_count, fault_time = len(self.worker_supervisors), time.time()
+        indices = generator.sample(range(worker_count), max(worker_count // 10, 1))
+        print(f"drain_durations_s={self.drain_workers(indices, NOTICE_S)}", file=sys.stderr)
+        self.replace_workers({index: [] for index in indices})
+        return fault_time
+
+    def drain_workers(self, indices: list[int], notice_s: float) -> list[float | None]:
+        """Return the duration of each drain, or None if it was killed at the end of the notice."""
+        supervisors, start_time = [self.worker_supervisors[x] for x in indices], time.monotonic()
+        durations_s: dict[subprocess.Popen, float] = {}
+        for supervisor in supervisors:
+            supervisor.terminate()
+
+        def have_all_exited() -> bool:
+            for supervisor in supervisors:
+                if supervisor.poll() is not None:
+                    durations_s.setdefault(supervisor, round(time.monotonic() - start_time, 1))
+            return len(durations_s) == len(supervisors)
+
+        poll_until(have_all_exited, notice_s, 0.05)
+        for supervisor in supervisors:
+            supervisor.kill()
+        return list(map(durations_s.get, supervisors))
 
     def replace_workers(self, arguments: dict[int, list[str]]) -> None:
         """Drain the workers of these indices, and start others with `arguments` on their hosts."""
