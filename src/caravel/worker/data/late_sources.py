@@ -70,7 +70,7 @@ class LateSources:
             is_content = parse_content_key(fetch.key) is not None
             if (is_content or fetch.reference.is_stored) and is_trickling and not transfer.depth:
                 self._abandon_source(transfer)
-            elif not is_content:
+            elif fetch.key[1] >= 0:  # The leader knows no bundle or blob.
                 task_indices[fetch.key[0]].append(fetch.key[1])
         for run_id, indices in task_indices.items():
             self.report_fetch(LateFetch(run_id, indices, missing_size))
