@@ -45,3 +45,14 @@ def test_worker_waits_for_idle_peers_only_after_a_silent_leader(is_leader_silent
     host.get_time = lambda: 100.0
     scheduler.handle_store_message(0, reply)
     assert scheduler.is_drained()
+
+
+@pytest.mark.parametrize("has_output", [True, False])
+def test_worker_does_not_wait_for_the_adoption_of_a_lost_output(has_output):
+    runner = Mock(get_memory_size=lambda: 0, retain_outputs=lambda _, x: x if has_output else [])
+    scheduler = Scheduler("local:1/a", 8, 1 << 30, Mock(get_time=lambda: 0.0), runner)
+    scheduler.start_drain()
+    scheduler.state.track_run(RUN_ID)
+    scheduler.handle_store_connect(0)
+    scheduler.handle_store_message(0, Ownership([], [], {RUN_ID: [Mock()]}, []))
+    assert scheduler.is_drained() != has_output

@@ -166,13 +166,13 @@ class FaultCluster:
         identity = build_shard_identity(self.load_config(), spec.shard_index)
         remove_continuity_marker(identity, spec.replica_index)
 
-    def add_workers(self, count):
+    def add_workers(self, count, **fields):
         names = []
         for index in itertools.islice(self._worker_indices, count):
             name, host = f"worker-{index}", self.worker_hosts[index % _WORKER_HOST_COUNT]
             directory = str(self.data_directory / name)
             self._start_node(
-                WorkerSpec(name, directory, host, self._slots, self._memory_limit), host
+                WorkerSpec(name, directory, host, self._slots, self._memory_limit, **fields), host
             )
             names.append(name)
         return names

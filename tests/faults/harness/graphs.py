@@ -32,6 +32,7 @@ class Task:
     is_checkpoint: bool = False
     literal_size: int = 0
     barrier: str | None = None  # The task returns once the record directory has this file.
+    options: dict = dataclasses.field(default_factory=dict)  # Further ones, such as `pool`.
 
 
 @dataclasses.dataclass
@@ -49,10 +50,10 @@ class Graph:
     def build_nodes(self, record_directory):
         nodes, functions = [], {}
         for number, task in enumerate(self.tasks):
-            variant = (task.function, task.is_checkpoint)
+            variant = (task.function, task.is_checkpoint, repr(task.options))
             if variant not in functions:
                 # With no retries, an infrastructure fault that spends one fails the run.
-                decorate = caravel.task(retries=0, checkpoint=task.is_checkpoint)
+                decorate = caravel.task(retries=0, checkpoint=task.is_checkpoint, **task.options)
                 functions[variant] = decorate(getattr(tasks, task.function))
             literals = []
             if task.literal_size:
