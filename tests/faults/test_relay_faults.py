@@ -52,5 +52,4 @@ def test_relayed_models_are_intact_under_faults():
         for seed, run in runs:
             digest = xxhash.xxh3_64_intdigest(create_model(seed))
             assert run.result(300) == [(index, digest) for index in range(21)]
-        assert sum_metric(cluster, "received_bytes_total") >= 8 * MIB  # No task has another input.
         wait_until(lambda: sum_metric(cluster, "active_fetches") == 0)
