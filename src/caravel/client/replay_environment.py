@@ -11,7 +11,7 @@ from collections.abc import Iterator, Mapping
 
 from caravel.executor.environment import Environment
 from caravel.serialization.context.library_options import OptionSnapshot
-from caravel.serialization.context.option_table import OPTION_TABLE
+from caravel.serialization.context.option_table import get_option_access
 from caravel.serialization.context.time_zone import apply_time_zone, capture_time_zone
 from caravel.serialization.modules.locations import SCRIPT_NAMES, get_namespace
 from caravel.serialization.modules.setup_registry import setups
@@ -47,7 +47,7 @@ def enter_environment(spec: EnvironmentSpec) -> Iterator[None]:
         stack.callback(OptionSnapshot(excluded_name="logging").restore_options)
         for name, data in context.library_options:
             if name in sys.modules:
-                OPTION_TABLE[name].write(sys.modules[name], pickle.loads(data))
+                get_option_access(name).write(sys.modules[name], pickle.loads(data))
         _run_missing_setups(environment, spec)
         yield
 

@@ -53,7 +53,7 @@ from caravel.serialization.arguments.decoder import (
     load_arguments,
 )
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.context.torch_options import block_modes
+from caravel.serialization.context.task_modes import task_modes
 from caravel.serialization.outputs import SerializedOutput, reproduce_output, serialize_output
 from caravel.serialization.parts.loading import ItemLoader
 from caravel.serialization.randomness.generators import call_task_function
@@ -105,7 +105,7 @@ class Executor:
         self._leaks = Leaks.NONE
         self._item_loader: ItemLoader | None = None  # Set if the running task takes items.
         self._needs_leak_check = True  # Even after a pure task.
-        block_modes.defer_modes()
+        task_modes.defer_modes()
 
     def serve_forever(self) -> NoReturn:
         while True:
@@ -251,11 +251,11 @@ class Executor:
             started_at, start = time(), monotonic()
             self._requests.start_task(self.pid, task)
             try:
-                block_modes.enter_modes()
+                task_modes.enter_modes()
                 result = call_task_function(function, args, kwargs)
             finally:
                 self._requests.end_task()
-                block_modes.defer_modes()
+                task_modes.defer_modes()
             duration_s = self._last_duration_s = monotonic() - start
             if not is_pure and getpid() != self.pid:
                 print(f"a fork of the task, pid={getpid()}, returned, and exits", file=sys.stderr)

@@ -19,7 +19,7 @@ from caravel.protocol.failure_values import TaskFailure
 from caravel.protocol.limits import MIN_CACHED_FUNCTION_COUNT
 from caravel.protocol.plan import build_task_seed
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
-from caravel.serialization.context.torch_options import suspend_inference_mode
+from caravel.serialization.context.task_modes import suspend_modes
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.randomness.generators import call_task_function
 from caravel.serialization.randomness.random_seeds import task_seeder
@@ -127,7 +127,7 @@ class _SequentialGraph(OrderedGraph):
         literals = [self._literals[index] for index in self.literal_indices[task_index]]
         capture = self._functions.bindings[task_index].capture
         with isolate_state() as publish_state:
-            with suspend_inference_mode():
+            with suspend_modes():
                 function = create_function(self._functions.data[capture], capture).prepare_call()
                 if excluded_threads and not self._references.has_code:
                     get_active_state().stored_names = _collect_stored_names(capture)
@@ -178,7 +178,7 @@ def _call_task(
     inputs: list[Any],
     literals: list[memoryview],
 ) -> Any:
-    with suspend_inference_mode():
+    with suspend_modes():
         positional, keywords = load_arguments(arguments, inputs, literals)
     try:
         return call_task_function(function, positional, keywords)

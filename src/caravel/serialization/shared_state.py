@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from caravel.protocol.errors import SerializationError, SharedGeneratorError
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.task_state.buffers import ArrayMonitor
 
 
@@ -73,11 +74,12 @@ def call_with_checks(
 
 
 def _get_seed(generator: Any) -> int | None:
-    """Only PyTorch's generators keep their last seed. A new one shows that the task seeded it."""
-    return generator.initial_seed() if type(generator).__module__ == "torch._C" else None
+    """Only some libraries keep the last seed. A new one shows that the task seeded it."""
+    access = get_adapter(type(generator).__module__).generators
+    return access.get_seed(generator) if access else None
 
 
 def serialize_generator_state(generator: Any) -> bytes:
-    if type(generator).__module__ == "torch._C":  # The pickle of its state has an address.
-        return bytes(generator.get_state().tolist())
+    if access := get_adapter(type(generator).__module__).generators:
+        return access.serialize_state(generator)
     return pickle.dumps(generator.__reduce_ex__(pickle.HIGHEST_PROTOCOL)[1:])

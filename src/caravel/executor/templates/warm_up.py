@@ -20,6 +20,7 @@ from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure
 from caravel.protocol.executor_messages import ExecuteTask, encode_task
 from caravel.protocol.limits import KIB
+from caravel.serialization.adapters.registry import list_active_adapters
 from caravel.serialization.arguments.decoder import DIRECT_FORMAT
 from caravel.serialization.context.library_options import default_options
 from caravel.serialization.randomness.random_seeds import task_seeder
@@ -42,6 +43,7 @@ class _SampleFunctions:
 
 def warm_up_spawner() -> None:
     """Run the code of an executor's start and of its tasks. The process must have one thread."""
+    list_active_adapters()  # So that no executor imports them.
     # Replacing an inherited entry of the type cache would copy the page of its name.
     ctypes.pythonapi.PyType_ClearCache()
     # Tasks run in empty contexts, which lack the context variables that imports have set.

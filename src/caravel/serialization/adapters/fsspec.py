@@ -1,20 +1,25 @@
 """fsspec: file systems and their credentials, files in memory, and unfinished uploads."""
 
+import importlib
 import pickle
 import sys
 from typing import Any
 
 from caravel.protocol.errors import GraphError
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess, Setting
 from caravel.serialization.context.observed_environ import get_process_variables
 from caravel.serialization.context.option_credentials import (
     CREDENTIAL_NAME,
+    add_credentials,
     iterate_options,
     iterate_paths,
 )
+from caravel.serialization.context.option_helpers import Options, replace_items
+from caravel.serialization.modules.code_paths import ANY_ITEM
 
 _MISSING = object()
+_MEMORY_MODULE_NAME = "fsspec.implementations.memory"
 
 
 def _reduce_memory_file_system(file_system: Any) -> Any:
@@ -109,6 +114,25 @@ def _list_source_options(cls: Any, options: dict[str, Any]) -> list[dict[str, An
     return [item for item in cached_options if repr(item | {"asynchronous": True}) == repr(options)]
 
 
+def _write_fsspec_config(config: Any, options: Options) -> None:
+    """A credential that stayed on the client comes from the run's or the worker's variables."""
+    variable_options = parse_fsspec_variables(config, get_process_variables())
+    replace_items(config.conf, add_credentials(options, variable_options))
+
+
+def _read_memory_files() -> dict[str, bytes]:
+    module = sys.modules.get(_MEMORY_MODULE_NAME)
+    files = module.MemoryFileSystem.store if module else {}
+    return {path: file.getvalue() for path, file in files.items()}
+
+
+def _write_memory_files(files: dict[str, bytes]) -> None:
+    if files != _read_memory_files():
+        file_system = importlib.import_module(_MEMORY_MODULE_NAME).MemoryFileSystem()
+        file_system.store.clear()
+        file_system.pipe(files)
+
+
 ADAPTER = LibraryAdapter(
     reducers={
         "MemoryFileSystem": _reduce_memory_file_system,
@@ -116,6 +140,19 @@ ADAPTER = LibraryAdapter(
     },
     base_reducers={"AbstractFileSystem": _reduce_file_system},
     copy_conditions={"TqdmCallback": None},
+    options={
+        "fsspec.config": OptionAccess(
+            lambda config: config.conf,
+            _write_fsspec_config,
+            default={},
+            parse_variables=parse_fsspec_variables,
+        )
+    },
+    option_objects=["fsspec.config:conf"],
+    option_prefixes=("fsspec.config.",),
+    registries={"register_implementation": [f"fsspec.registry:_registry.{ANY_ITEM}"]},
+    settings={"memory_files": Setting(_read_memory_files, _write_memory_files)},
+    listed_calls=r"(registry\.)?register_implementation|config\.\w+(\.\w+)?",
 )
 
 keep_stored_names(__name__)

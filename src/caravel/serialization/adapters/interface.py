@@ -1,6 +1,8 @@
 """The interface between the core and the adapter of a library."""
 
-from collections.abc import Callable, Collection, Mapping
+import weakref
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Sized
+from contextlib import AbstractContextManager
 from typing import Any, Literal, NamedTuple, Protocol
 
 Reducer = Callable[[Any], Any]
@@ -19,6 +21,8 @@ Trait = Literal[
     "generator",  # A random generator.
 ]
 
+ValuePath = tuple[str, tuple[str, ...]]
+"""A module, and the attributes and keys below it."""
 BufferKey = tuple[Callable[[Any, int, int], Any], int, int]
 """The function that builds a buffer on a NumPy array, and that buffer's address and size."""
 
@@ -65,6 +69,49 @@ class TensorAccess(NamedTuple):
     is_reproducible: Callable[[Any], bool]
 
 
+class OptionAccess(NamedTuple):
+    """Each function takes the module. `read` or `probe` runs at every bind and task."""
+
+    read: Callable[[Any], Any]
+    write: Callable[[Any, Any], object]
+    export: Callable[[Any], Any] | None = None  # Returns what is sent, if `read` does not.
+    # This value is not sent, so that a lazy import of the module leaves the context unchanged.
+    default: object = None
+    # A faster value that changes whenever that of `read` does, from the library's private state.
+    probe: Callable[[Any], Any] | None = None
+    # Takes a result of `read` too. If it is true, `reuse` ignores the import of the module.
+    is_default: Callable[[Any, Any], object] | None = None
+    # Takes variables too, and returns the options that the library derives from them.
+    parse_variables: Callable[[Any, dict[str, str]], dict[str, Any]] | None = None
+    # Takes two results of `read`, and no module. False if a result cannot depend on the difference.
+    can_change_results: Callable[[Any, Any], bool] = lambda old, new: True
+    keeps_imports: bool = False  # Whether a change by the top level of a sent module lasts.
+
+
+class GeneratorAccess(Protocol):
+    """Each method takes the module of a global random generator, or another instance."""
+
+    def set_seed(self, module: Any, seed: bytes) -> None: ...
+    def has_drawn(self, module: Any) -> bool: ...
+    def draw_seed(self, module: Any) -> bytes: ...
+    def save_state(self, module: Any) -> Callable[[], object]: ...
+
+
+class LibraryGeneratorAccess(GeneratorAccess, Protocol):
+    max_chosen_seed: int  # A larger seed comes from entropy.
+
+    def get_global_seed(self, module: Any) -> int: ...
+    def get_seed(self, generator: Any) -> int: ...
+    def serialize_state(self, generator: Any) -> bytes: ...
+
+
+class Setting(NamedTuple):
+    """State of the process that only functions reach. Both also work without the library."""
+
+    read: Callable[[], Any]
+    write: Callable[[Any], None]
+
+
 class LibraryAdapter(NamedTuple):
     """A class name is that of a class of the library. Only "base names" cover subclasses too."""
 
@@ -109,3 +156,27 @@ class LibraryAdapter(NamedTuple):
     is_buffer_type: Callable[[type], bool] = lambda _: False
     list_buffers: Callable[[Any], list[Any]] = lambda value: [value]  # Those of such an instance.
     describe_buffer: Callable[[Any], BufferKey | None] = lambda _: None
+
+    # The context of a task.
+    options: Mapping[str, OptionAccess] = {}  # By the names in `registry.OPTION_MODULE_NAMES`.
+    option_objects: Collection[str] = ()  # "module:name" of each object that holds those options.
+    option_prefixes: tuple[str, ...] = ()  # A change below these dotted names is one of an option.
+    # For a dotted name without its package. Other configuration calls on a client are refused.
+    listed_calls: str = ""  # A pattern of those whose effects are sent, or change no result.
+    # For the name of a function, base class or protocol, "module:path" of each value it changes.
+    registries: Mapping[str, Sequence[str]] = {}
+    # Takes the names that code uses, and returns further modules and paths of that kind.
+    list_registry_paths: Callable[[frozenset[str]], list[ValuePath]] = lambda _: []
+    # Returns the collections whose length changes when that result may.
+    list_registry_tables: Callable[[], list[Sized]] = list
+    settings: Mapping[str, Setting] = {}  # By the names in `registry.SETTINGS`.
+    accessor_classes: Collection[str] = ()  # "module:name" of those that users can extend.
+    list_variable_names: Callable[[], list[str]] = list  # Those that it reads from a copy.
+    generators: LibraryGeneratorAccess | None = None
+    # Encloses the load of a value in a client, whose present modes must not apply to it.
+    suspend_modes: Callable[[], AbstractContextManager[Any]] | None = None
+    prepare_function: Callable[[], None] | None = None  # Follows each load of a task's function.
+    # Return the objects that an executor closes after each task, such as figures, and keep some
+    # of them open while the referenced object exists.
+    list_open_objects: Callable[[], Iterable[object]] = list
+    keep_open: Callable[[set[object], weakref.ref[Any]], None] = lambda objects, reference: None

@@ -18,4 +18,9 @@ def _reduce_joblib_default(sentinel: object) -> Any:
 
 ADAPTER = LibraryAdapter(
     state_reducers={"_Sentinel": _reduce_joblib_default},
+    registries={
+        name: ["joblib.parallel:_backend.config"]
+        for name in ("parallel_backend", "parallel_config")
+    },
+    listed_calls=r"parallel_config",
 )

@@ -199,4 +199,5 @@ def _count_instructions(overload: Any) -> collections.Counter[str]:
 ADAPTER = LibraryAdapter(
     state_checks=dict.fromkeys(_FUNCTION_CLASS_NAMES, _require_unchanged_globals),
     traits={"constant": ["Dispatcher"]},
+    listed_calls=r"set_num_threads",
 )

@@ -1,10 +1,14 @@
 """pandas: added attributes, nullable types, blocks under copy-on-write, options and accessors."""
 
 import copy
+import operator
+import warnings
+from collections.abc import Iterator
 from typing import Any
 
-from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
 from caravel.serialization.adapters.pandas_blocks import FRAME_ACCESS
+from caravel.serialization.context.option_helpers import Options, select_changes
 from caravel.serialization.pickling.optional_attributes import is_picklable
 from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
 
@@ -28,6 +32,7 @@ _STABLE_CLASS_NAMES = {
     *_NULLABLE_ARRAY_NAMES,
     *_NULLABLE_DTYPE_NAMES,
 }
+_read_pandas_options = operator.attrgetter("_config.config._global_config")
 
 
 def reduce_data_frame(frame: Any) -> Any:
@@ -77,6 +82,38 @@ def _reduce_output(pickler: Any, value: Any) -> Any:
     return NotImplemented
 
 
+def _flatten_options(options: Options, prefix: str = "") -> Iterator[tuple[str, Any]]:
+    for name, value in options.items():
+        if isinstance(value, dict):
+            yield from _flatten_options(value, f"{prefix}{name}.")
+        else:
+            yield prefix + name, value
+
+
+def _write_pandas_options(pandas: Any, options: Options) -> None:
+    current = dict(_flatten_options(_read_pandas_options(pandas)))
+    with warnings.catch_warnings(action="ignore"):  # The client has seen the deprecations.
+        for name, value in select_changes(current, dict(_flatten_options(options))).items():
+            pandas.set_option(name, value)
+
+
+def _has_default_options(pandas: Any, options: object) -> bool:
+    config = pandas._config.config
+    return all(
+        root[key] == option.defval
+        for name, option in config._registered_options.items()
+        if not name.startswith("compute.")  # pandas sets these by the installed accelerators.
+        for root, key in [config._get_root(name)]
+    )
+
+
+_PROGRESS_PATHS = [
+    f"pandas:{owner}.progress_{name}"
+    for owner in ("DataFrame", "Series", "api.typing.DataFrameGroupBy", "api.typing.SeriesGroupBy")
+    for name in ("apply", "map", "aggregate", "transform")
+]
+
+
 ADAPTER = LibraryAdapter(
     stable_reducers={"pandas.core.generic:NDFrame": reduce_data_frame},
     stable_reducers_0_4={"pandas.core.generic:NDFrame": reduce_data_frame_0_4},
@@ -94,4 +131,17 @@ ADAPTER = LibraryAdapter(
     disposable_caches=["_cache", "_dtypes_cache", "_interleaved_dtype", "_item_cache"],
     cache_fillers={"BlockManager": lambda manager: manager.blknos},
     frames=FRAME_ACCESS,
+    options={
+        "pandas": OptionAccess(
+            _read_pandas_options, _write_pandas_options, is_default=_has_default_options
+        )
+    },
+    option_objects=["pandas:options"],
+    option_prefixes=("pandas.options.",),
+    registries={"tqdm": _PROGRESS_PATHS},
+    accessor_classes=["pandas:DataFrame", "pandas:Series", "pandas:Index"],
+    listed_calls=(
+        r"(re)?set_option|option_context|set_eng_float_format|.*register_\w+_accessor"
+        r"|describe_option|plotting\.\w+"
+    ),
 )

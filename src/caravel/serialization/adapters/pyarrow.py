@@ -79,6 +79,7 @@ ADAPTER = LibraryAdapter(
     is_buffer_type=_is_buffer_type,
     list_buffers=_list_buffers,
     describe_buffer=_describe_buffer,
+    listed_calls=r"set_(cpu|io_thread)_count",
 )
 
 keep_stored_names(__name__)

@@ -4,7 +4,8 @@ import operator
 import re
 from typing import Any
 
-from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.gdal_options import read_gdal_options, write_gdal_options
+from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
 
 _LAST_AUTHORITY = re.compile(r'AUTHORITY\["EPSG","(\d+)"\]\]$')
 
@@ -31,4 +32,12 @@ ADAPTER = LibraryAdapter(
     stable_classes=["CRS", "Profile", "Window", "BoundingBox", "ColorInterp", "Resampling"],
     is_geospatial=True,
     traits={"constant": ["CRS"]},
+    options={
+        "rasterio": OptionAccess(
+            read_gdal_options,
+            write_gdal_options,
+            is_default=lambda _, options: options == {"global": {}, "env": None},
+        )
+    },
+    listed_calls=r"env\.(set|del)_gdal_config",
 )

@@ -15,42 +15,34 @@ from caravel.serialization.adapters.interface import (
 )
 
 # Each has an adapter module with its name in lowercase.
-_PACKAGE_NAMES = [
-    "affine",
-    "dask",
-    "fsspec",
-    "geopandas",
-    "jax",
-    "joblib",
-    "loguru",
-    "matplotlib",
-    "numba",
-    "opt_einsum",
-    "pandas",
-    "PIL",
-    "pyarrow",
-    "pyparsing",
-    "pyproj",
-    "rasterio",
-    "rich",
-    "rioxarray",
-    "scipy",
-    "shapely",
-    "sklearn",
-    "statsmodels",
-    "torch",
-    "tqdm",
-    "wrapt",
-    "xarray",
-    "zarr",
-]
+_PACKAGE_NAMES = (
+    *("affine", "boto3", "dask", "fsspec", "geopandas", "jax", "joblib", "loguru", "matplotlib"),
+    *("numba", "numcodecs", "omegaconf", "opt_einsum", "osgeo", "pandas", "PIL", "polars"),
+    *("pyarrow", "pydantic_settings", "pyparsing", "pyproj", "rasterio", "rich", "rioxarray"),
+    *("scipy", "seaborn", "shapely", "sklearn", "statsmodels", "structlog", "threadpoolctl"),
+    *("torch", "tqdm", "wrapt", "xarray", "yaml", "zarr"),
+)
 # Packages that are parts or versions of another.
-_ALIASES = {"_wrappers": "wrapt", "jaxlib": "jax"}
+_ALIASES = {"_wrappers": "wrapt", "jaxlib": "jax", "pylab": "matplotlib"}
 ADAPTER_MODULES = {
     name: f"{__package__}.{_ALIASES.get(name, name).lower()}"
     for name in (*_PACKAGE_NAMES, *_ALIASES)
 }
 """By top-level package, the module that defines its `ADAPTER`."""
+# These are needed before an adapter is imported. Their order is part of stored bytes.
+OPTION_MODULE_NAMES = (
+    *("scipy.special", "pandas", "xarray", "dask", "rasterio", "sklearn", "fsspec.config"),
+    *("zarr.core.config", "matplotlib", "matplotlib._pylab_helpers", "matplotlib.colors", "jax"),
+    *("polars", "PIL.Image", "PIL.ImageFile", "torch"),
+)
+SEEDED_MODULE_NAME = "torch"  # Its global generator has the third seed of a plan.
+SETTINGS = {
+    "memory://": ("fsspec", "memory_files"),
+    "set_network_enabled": ("pyproj", "is_proj_network_enabled"),
+    "SetConfigOption": ("osgeo", "gdal_options"),
+    "UseExceptions": ("osgeo", "gdal_exception_flags"),
+}
+"""For the name of a function or protocol, the package and name of the `Setting` that it changes."""
 
 NO_ADAPTER = LibraryAdapter()
 _adapters: dict[str, LibraryAdapter] = {}

@@ -1,8 +1,10 @@
 """SciPy: k-d trees, sparse matrices, and the error actions of special functions."""
 
+import operator
 from typing import Any
 
-from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
+from caravel.serialization.context.option_helpers import Options
 from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
 
 # The 8-byte fields of SciPy's `ckdtreenode` are split_dim, children, split, start_idx, end_idx,
@@ -20,6 +22,13 @@ def _reduce_kd_tree(tree: Any) -> Any:
     return constructor, arguments, (node_bytes, *state[1:])
 
 
+def _export_special_errors(special: Any) -> Options | None:
+    """Only `memory` has another default than "ignore"."""
+    actions: Options = special.geterr()
+    is_default = all(x == ("raise" if key == "memory" else "ignore") for key, x in actions.items())
+    return None if is_default else actions
+
+
 ADAPTER = LibraryAdapter(
     stable_reducers={"scipy.spatial._ckdtree:cKDTree": _reduce_kd_tree},
     stable_reducers_0_4={"scipy.spatial._ckdtree:cKDTree": _reduce_kd_tree},
@@ -29,4 +38,11 @@ ADAPTER = LibraryAdapter(
     ],
     has_unstable_arrays=True,
     cache_attributes={"_cs_matrix": ["_has_canonical_format", "_has_sorted_indices"]},
+    options={
+        "scipy.special": OptionAccess(
+            operator.methodcaller("geterr"),
+            lambda special, actions: special.seterr(**actions),
+            _export_special_errors,
+        )
+    },
 )

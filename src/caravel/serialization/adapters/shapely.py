@@ -44,6 +44,7 @@ ADAPTER = LibraryAdapter(
     state_reducers={"PreparedGeometry": lambda value: (type(value), (value.context,))},
     stable_classes=True,
     traits={"constant": ["Geometry"], "value": ["Geometry"]},
+    listed_calls=r"set_\w+",
 )
 
 keep_stored_names(__name__)

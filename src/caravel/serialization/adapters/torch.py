@@ -1,6 +1,16 @@
 """PyTorch: tensors, modes, and the global random generator."""
 
-from caravel.serialization.adapters.interface import LibraryAdapter
+import functools
+import struct
+from collections.abc import Callable
+from typing import Any
+
+from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
+from caravel.serialization.adapters.torch_options import (
+    read_torch_options,
+    suspend_inference_mode,
+    write_torch_options,
+)
 from caravel.serialization.adapters.torch_tensors import (
     TENSOR_ACCESS,
     describe_storage,
@@ -8,6 +18,37 @@ from caravel.serialization.adapters.torch_tensors import (
     reduce_storage_0_4,
     reduce_tensor_0_4,
 )
+
+
+class _GeneratorAccess:
+    max_chosen_seed = 2**48  # Its default seed has 64 random bits.
+    _seeded_state: Any = None
+
+    def set_seed(self, module: Any, seed: bytes) -> None:
+        # It uses 32 bits of its seed, so a sum, unlike a hash, is distinct within a plan.
+        module.default_generator.manual_seed(sum(struct.unpack("<QI", seed)) % 2**32)
+        self._seeded_state = module.default_generator.get_state()
+
+    def has_drawn(self, module: Any) -> bool:
+        state = module.default_generator.get_state()
+        return self._seeded_state is None or not state.equal(self._seeded_state)
+
+    def draw_seed(self, module: Any) -> bytes:
+        return int(module.randint(2**63 - 1, (), device="cpu")).to_bytes(8, "little")
+
+    def save_state(self, module: Any) -> Callable[[], object]:
+        return functools.partial(module.set_rng_state, module.get_rng_state())
+
+    def get_global_seed(self, module: Any) -> int:
+        return int(module.initial_seed())
+
+    def get_seed(self, generator: Any) -> int:
+        return int(generator.initial_seed())
+
+    def serialize_state(self, generator: Any) -> bytes:
+        """The pickle of that state has an address."""
+        return bytes(generator.get_state().tolist())
+
 
 ADAPTER = LibraryAdapter(
     stable_reducers_0_4={
@@ -27,4 +68,14 @@ ADAPTER = LibraryAdapter(
     weak_referents={"RemovableHandle": list_hook_tables},
     tensors=TENSOR_ACCESS,
     describe_buffer=describe_storage,
+    options={
+        "torch": OptionAccess(
+            read_torch_options,
+            write_torch_options,
+            is_default=lambda torch, options: options == (torch.float32, True, False),
+        )
+    },
+    generators=_GeneratorAccess(),
+    suspend_modes=suspend_inference_mode,
+    listed_calls=r"set_(default_dtype|grad_enabled)|enable_grad|set_num_(interop_)?threads",
 )

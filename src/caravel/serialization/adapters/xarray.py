@@ -4,16 +4,18 @@ import os
 import pickle
 import pkgutil
 import sys
+import warnings
 from typing import Any
 
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
 from caravel.serialization.adapters.open_datasets import (
     find_dataset_file,
     has_local_file,
     is_dataset,
     make_absolute,
 )
+from caravel.serialization.context.option_helpers import Options, select_changes
 from caravel.serialization.resource_types.file_identity import VerifyingOpener
 
 _PATH_TYPES = str, os.PathLike
@@ -145,6 +147,20 @@ def _record_source_path(pickler: Any, value: Any) -> Any:
 
 _LOCK_REDUCERS = {"CombinedLock": _reduce_combined_lock, "SerializableLock": reduce_lock}
 
+
+def _write_xarray_options(xarray: Any, options: Options) -> None:
+    with warnings.catch_warnings(action="ignore"):
+        xarray.set_options(**select_changes(xarray.get_options(), options))
+
+
+def _has_default_options(xarray: Any, options: object) -> bool:
+    """It keeps no copy of its defaults, but the module that defines them has no side effects."""
+    module = xarray.core.options
+    namespace = {"__name__": module.__name__}
+    exec(module.__loader__.get_code(module.__name__), namespace)
+    return bool(options == namespace["OPTIONS"])
+
+
 ADAPTER = LibraryAdapter(
     reducers={
         "CachingFileManager": reduce_file_manager,
@@ -159,6 +175,16 @@ ADAPTER = LibraryAdapter(
         *("PandasIndex", "PandasIndexingAdapter"),
     ],
     reduce_output=_record_source_path,
+    options={
+        "xarray": OptionAccess(
+            lambda xarray: xarray.core.options.OPTIONS,
+            _write_xarray_options,
+            is_default=_has_default_options,
+        )
+    },
+    option_objects=["xarray.core.options:OPTIONS"],
+    accessor_classes=["xarray:DataArray", "xarray:Dataset", "xarray:DataTree"],
+    listed_calls=r"set_options|register_\w+_accessor",
 )
 
 keep_stored_names(__name__)

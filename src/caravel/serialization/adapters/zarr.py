@@ -3,11 +3,13 @@
 import copy
 import os
 import pickle
+import sys
 from typing import Any
 
 from caravel.protocol.errors import GraphError
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
+from caravel.serialization.context.option_helpers import Options
 
 _is_accessible = os.access  # Before `WorkingDirectory` wraps it: an unused store is no error.
 
@@ -54,6 +56,20 @@ def _reduce_zip_path(store: Any) -> Any:
     return constructor, arguments, {**state, "path": store.path.absolute()}
 
 
+def _write_zarr_config(module: Any, options: Options) -> None:
+    module.config.refresh()  # An update alone would keep the keys that a task has added.
+    module.config.update(options)
+
+
+def _has_default_options(module: Any, options: object) -> bool:
+    """Zarr merges its defaults with files and variables, which count as changes."""
+    return bool(options == sys.modules["donfig.config_obj"].merge(*module.config.defaults))
+
+
+def _parse_variables(module: Any, variables: dict[str, str]) -> Any:
+    return sys.modules["donfig.config_obj"].collect_env("ZARR_", variables)
+
+
 ADAPTER = LibraryAdapter(
     reducers={
         "AsyncArray": _reduce_zarr_node,
@@ -62,6 +78,16 @@ ADAPTER = LibraryAdapter(
         "ZipStore": _reduce_zip_store,
     },
     reducers_0_4={"LocalStore": _reduce_local_store, "ZipStore": _reduce_zip_path},
+    options={
+        "zarr.core.config": OptionAccess(
+            lambda module: module.config.config,
+            _write_zarr_config,
+            is_default=_has_default_options,
+            parse_variables=_parse_variables,
+        )
+    },
+    option_objects=["zarr.core.config:config"],
+    listed_calls=r"config\.\w+",
 )
 
 keep_stored_names(__name__)

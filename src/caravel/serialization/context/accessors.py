@@ -3,17 +3,13 @@
 import sys
 from collections.abc import Collection, Iterator
 
-_CLASS_NAMES = {
-    "xarray": ("DataArray", "Dataset", "DataTree"),
-    "pandas": ("DataFrame", "Series", "Index"),
-    "polars": ("DataFrame", "Expr", "LazyFrame", "Series"),
-}
+from caravel.serialization.adapters.registry import list_active_adapters
 
 
 def list_accessors(module_names: Collection[str]) -> Iterator[tuple[type, str, object]]:
     """Yield the arguments of `setattr` for each accessor whose class is in `module_names`."""
-    for package_name, class_names in _CLASS_NAMES.items():
-        for class_name in class_names:
+    for adapter in list_active_adapters():
+        for package_name, _, class_name in (x.partition(":") for x in adapter.accessor_classes):
             if (cls := getattr(sys.modules.get(package_name), class_name, None)) is None:
                 continue
             for name, descriptor in vars(cls).items():

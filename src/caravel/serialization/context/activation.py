@@ -2,14 +2,13 @@
 
 import contextlib
 import importlib
-import logging
 import os
 import sys
 
 import msgspec
 
 from caravel.serialization.context.library_options import OptionSnapshot, TaskOptions
-from caravel.serialization.context.option_table import FIGURE_MODULE_NAME
+from caravel.serialization.context.option_table import OPTION_NAMES, get_option_access
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.context.search_path import SearchPath
 from caravel.serialization.context.task_settings import TaskSettings
@@ -105,9 +104,9 @@ class ActiveContext:
         """
         self.search_path.keep_changes()
         if self._is_captured:
-            self._options.snapshot.add_library("logging", logging)
-            if (module := sys.modules.get(FIGURE_MODULE_NAME)) is not None:
-                self._options.snapshot.add_library(FIGURE_MODULE_NAME, module)
+            for name in OPTION_NAMES:
+                if (module := sys.modules.get(name)) and get_option_access(name).keeps_imports:
+                    self._options.snapshot.add_library(name, module)
             self.prepare_task()
         else:
             self._variables.keep_changes()

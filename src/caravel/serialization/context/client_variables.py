@@ -6,6 +6,12 @@ import sys
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from caravel.serialization.adapters.registry import list_active_adapters
+from caravel.serialization.adapters.variables import (
+    LIBRARY_OPTION,
+    PRIVATE_OPTION_NAME,
+    SETTINGS_PACKAGE_NAME,
+)
 from caravel.serialization.context.observed_environ import (
     get_process_variables,
     read_initial_variables,
@@ -23,16 +29,6 @@ _ACCOUNT_NAMES = frozenset({b"HOME", b"USER", b"LOGNAME"})  # For `Path.home` an
 # Tools and imports set these, possibly before Caravel observes assignments.
 _TOOL_NAME = re.compile(rb"(PYTEST_|KMP_|PYDEVD_|_).*|LC_CTYPE")
 _KERNEL_NAME = re.compile(rb"MPLBACKEND|TERM|(GIT_)?PAGER|CLICOLOR(_FORCE)?|FORCE_COLOR")
-# Libraries also take their options from the environment. Such a value is no path and no URL.
-_LIBRARY_OPTION = re.compile(
-    rb"((CPL|DASK|GDAL|GTIFF|NUMBA|OGR|OSR|PANDAS|SHAPE|SKLEARN|VSI|ZARR)_\w+|PROJ_NETWORK"
-    rb"|AWS_((DEFAULT_)?REGION|NO_SIGN_REQUEST|REQUEST_PAYER))=[\w.,+-]{1,64}"
-)
-# Among those, the names of credentials, and of the limits and services of the client's machine.
-_PRIVATE_OPTION_NAME = re.compile(
-    rb"KEY|TOKEN|SECRET|PASS|PWD|AUTH|BEARER|COOKIE|HEADER|CRED|PROXY|CERT|FILE$|_DIR$|DIRECTORY"
-    rb"|TMP|CACHE|THREAD|WORKERS|CPU|CUDA|SCHEDULER|DASK_(?!ARRAY|DATAFRAME|OPTIMIZATION|TOKENIZE)"
-)
 _WORD = re.compile(rb"(\$\{(?:oc\.env:)?|[^A-Za-z_])([A-Za-z_]\w+)")
 
 
@@ -95,7 +91,7 @@ class ClientVariables:
             not names & current_names <= self._read_names
             or not prefixes <= self._named_prefixes
             or not self._module_names.issuperset(module_names)
-            or b"pydantic_settings" in data
+            or SETTINGS_PACKAGE_NAME in data
         )
         self._read_names |= names
         self._named_prefixes |= prefixes
@@ -105,7 +101,9 @@ class ClientVariables:
         self.is_stale = False
         variables = _encode_variables(get_process_variables())
         initial_variables = _encode_variables(read_initial_variables())
-        settings_names, prefixes = _list_settings_names(), tuple(self._named_prefixes)
+        names = (name for item in list_active_adapters() for name in item.list_variable_names())
+        settings_names = {os.fsencode(name.upper()) for name in names}
+        prefixes = tuple(self._named_prefixes)
         selection = VariableSelection({}, {}, [], [])
         for name in sorted(variables.keys() | initial_variables.keys()):
             value = variables.get(name)
@@ -148,24 +146,9 @@ class ClientVariables:
 
 
 def _is_library_option(name: bytes, value: bytes) -> bool:
-    is_option = _LIBRARY_OPTION.fullmatch(b"%s=%s" % (name, value))
-    return bool(is_option) and not _PRIVATE_OPTION_NAME.search(name)
+    is_option = LIBRARY_OPTION.fullmatch(b"%s=%s" % (name, value))
+    return bool(is_option) and not PRIVATE_OPTION_NAME.search(name)
 
 
 def _encode_variables(variables: dict[str, str]) -> dict[bytes, bytes]:
     return {os.fsencode(name): os.fsencode(value) for name, value in variables.items()}
-
-
-def _list_settings_names() -> set[bytes]:
-    """Return the variables of `pydantic_settings` classes, which read a copy of the environment."""
-    base_class = getattr(sys.modules.get("pydantic_settings"), "BaseSettings", None)
-    pending_classes = base_class.__subclasses__() if base_class else []
-    names = set()
-    while pending_classes:
-        settings_class = pending_classes.pop()
-        pending_classes += settings_class.__subclasses__()
-        for name, field in settings_class.model_fields.items():
-            names.add(settings_class.model_config.get("env_prefix", "") + name)
-            aliases = getattr(field.validation_alias, "choices", [field.validation_alias])
-            names.update(alias for alias in aliases if isinstance(alias, str))
-    return {os.fsencode(name.upper()) for name in names}

@@ -1,4 +1,4 @@
-"""Compares, serializes and applies the options in `OPTION_TABLE`."""
+"""Compares, serializes and applies the options of `option_table`."""
 
 import contextlib
 import functools
@@ -16,8 +16,7 @@ import cloudpickle
 
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.context.option_credentials import is_private_option
-from caravel.serialization.context.option_defaults import DEFAULT_CHECKS
-from caravel.serialization.context.option_table import OPTION_TABLE
+from caravel.serialization.context.option_table import OPTION_NAMES, get_option_access
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 
 local_callbacks: dict[str, tuple[object, ...]] = {"functions": ()}
@@ -33,7 +32,7 @@ class OptionSnapshot:
         self._entries: list[tuple[str, Callable[[Any], Any], ModuleType, Any]] = []
         # By library, the callbacks whose pickles have globals, each with its pickle.
         self._callbacks: dict[str, list[tuple[object, bytes]]] = {}
-        for name in OPTION_TABLE:
+        for name in OPTION_NAMES:
             if name == excluded_name or (module := sys.modules.get(name)) is None:
                 continue
             if getattr(getattr(module, "__spec__", None), "_initializing", False):
@@ -42,7 +41,7 @@ class OptionSnapshot:
                 self.add_library(name, module)
 
     def add_library(self, name: str, module: ModuleType) -> None:
-        access = OPTION_TABLE[name]
+        access = get_option_access(name)
         try:
             options = self._options[name] = _copy_containers(access.read(module))
         except AttributeError:  # A local module or a stub has the library's name.
@@ -77,7 +76,8 @@ class OptionSnapshot:
         names = []
         for name, _, module, _ in self._entries:
             with contextlib.suppress(Exception):  # Private state differs between versions.
-                if name in DEFAULT_CHECKS and DEFAULT_CHECKS[name](module, self._options[name]):
+                is_default = get_option_access(name).is_default
+                if is_default and is_default(module, self._options[name]):
                     names.append(name)
         return names
 
@@ -86,7 +86,7 @@ class OptionSnapshot:
         changed_options = {}
         for name, module in self.list_changed_libraries():
             with contextlib.suppress(AttributeError, ValueError):  # As for a probe.
-                if (options := OPTION_TABLE[name].read(module)) != self._options[name]:
+                if (options := get_option_access(name).read(module)) != self._options[name]:
                     changed_options[name] = self._options[name], _copy_containers(options)
         return changed_options
 
@@ -94,7 +94,7 @@ class OptionSnapshot:
         """Without an item in `options`, write those of this snapshot."""
         module = next(item[2] for item in self._entries if item[0] == name)
         (value,) = options or (self._options[name],)
-        OPTION_TABLE[name].write(module, _copy_containers(value))
+        get_option_access(name).write(module, _copy_containers(value))
 
     def restore_options(self) -> None:
         for name, module in self.list_changed_libraries():
@@ -110,7 +110,7 @@ class OptionSnapshot:
         for name, _, module, _ in self._entries:
             if only_name not in (None, name):
                 continue
-            access, options = OPTION_TABLE[name], self._options[name]
+            access, options = get_option_access(name), self._options[name]
             if access.export is not None:
                 options = access.export(module)
             # None is a value of `PIL.Image.MAX_IMAGE_PIXELS`.
@@ -132,7 +132,7 @@ class DefaultOptions:
 
     def record_options(self) -> None:
         self.snapshot = OptionSnapshot()
-        self._serialized_options = dict.fromkeys(OPTION_TABLE.keys() & sys.modules.keys())
+        self._serialized_options = dict.fromkeys(OPTION_NAMES & sys.modules.keys())
         for name in list(self._serialized_options):
             try:
                 for _, data in self.snapshot.serialize_options((), name):
@@ -156,7 +156,7 @@ class TaskOptions:
         self._searched_names: set[str] = set()
         self.snapshot = default_options.snapshot or OptionSnapshot()
         changed_names = dict(self.snapshot.list_changed_libraries())
-        for name in OPTION_TABLE:
+        for name in OPTION_NAMES:
             if (module := sys.modules.get(name)) is not None and (
                 name in changed_names
                 or not default_options.has_options(name, self._serialized_options.get(name))
@@ -168,7 +168,7 @@ class TaskOptions:
     def find_spec(
         self, name: str, path: object = None, target: object = None
     ) -> importlib.machinery.ModuleSpec | None:
-        if name not in OPTION_TABLE or name in self._searched_names or name in sys.modules:
+        if name not in OPTION_NAMES or name in self._searched_names or name in sys.modules:
             return None
         self._searched_names.add(name)
         try:
@@ -190,7 +190,7 @@ class TaskOptions:
         if name not in self._serialized_options:
             return
         try:
-            OPTION_TABLE[name].write(module, pickle.loads(self._serialized_options[name]))
+            get_option_access(name).write(module, pickle.loads(self._serialized_options[name]))
         except Exception as error:
             raise SerializationError(
                 f"cannot apply the client's options of {name}: {type(error).__name__}: {error}"

@@ -1,12 +1,12 @@
 """Finds the credentials that libraries copy from the environment into their options."""
 
-import importlib
 import os
 import re
 import sys
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Collection, Iterator
 from typing import Any
 
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.context.observed_environ import get_process_variables
 
 CREDENTIAL_NAME = re.compile(
@@ -29,31 +29,23 @@ def is_private_option(option_name: str, value: object, private_names: Collection
         return variables.get(key) != value == variables.get("AWS_SECURITY_TOKEN")
     if type(value) in (dict, bool) or not CREDENTIAL_NAME.search(option_name):
         return False
-    module_name = next((item for item in _PARSERS if option_name.startswith(f"{item}.")), None)
-    if module_name is None:
+    for module_name, access in get_adapter(option_name).options.items():
+        if (parse_variables := access.parse_variables) and option_name.startswith(
+            f"{module_name}."
+        ):
+            break
+    else:
         return False
     variables = {
         name: text
         for name, text in get_process_variables().items()
         if os.fsencode(name) in private_names
     }
-    options = _PARSERS[module_name](sys.modules[module_name], variables)
+    options = parse_variables(sys.modules[module_name], variables)
     return any(
         _normalize_name(name) == _normalize_name(option_name) and repr(item) == repr(value)
         for name, item in iterate_options(options, module_name)
     )
-
-
-# By the module in `OPTION_TABLE`: the options that the library derives from variables.
-_PARSERS: dict[str, Callable[[Any, dict[str, str]], dict[str, Any]]] = {
-    "dask": lambda dask, variables: dask.config.collect_env(variables),
-    "fsspec.config": lambda config, variables: importlib.import_module(
-        "caravel.serialization.adapters.fsspec"
-    ).parse_fsspec_variables(config, variables),
-    "zarr.core.config": lambda _, variables: sys.modules["donfig.config_obj"].collect_env(
-        "ZARR_", variables
-    ),
-}
 
 
 def iterate_options(value: Any, name: str) -> Iterator[tuple[str, Any]]:

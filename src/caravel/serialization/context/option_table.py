@@ -1,38 +1,14 @@
-"""The process-wide options of libraries that a task receives, by the module that holds them."""
+"""The process-wide options that a task receives, by the module that holds them."""
 
 import operator
 import os
-import re
+import sys
 import sysconfig
-import warnings
-import weakref
-from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple
+from typing import Any
 
-from caravel.serialization.adapters.fsspec import parse_fsspec_variables
-from caravel.serialization.context.gdal_options import read_gdal_options, write_gdal_options
-from caravel.serialization.context.observed_environ import get_process_variables
-from caravel.serialization.context.option_credentials import add_credentials
-from caravel.serialization.context.torch_options import read_torch_options, write_torch_options
-
-Options = dict[str, Any]
-
-FIGURE_MODULE_NAME = "matplotlib._pylab_helpers"
-# By the manager of a figure, the cache whose function opened it. It stays open while that exists.
-cached_figures = weakref.WeakKeyDictionary[object, weakref.ref[Any]]()
-_INLINE_BACKEND = "module://caravel.serialization.context.inline_backend"
-
-
-class OptionAccess(NamedTuple):
-    """Each function takes the module. `read` or `probe` runs at every bind and task."""
-
-    read: Callable[[Any], Any]
-    write: Callable[[Any, Any], object]
-    export: Callable[[Any], Any] | None = None  # Returns what is sent, if `read` does not.
-    # This value is not sent, so that a lazy import of the module leaves the context unchanged.
-    default: object = None
-    # A faster value that changes whenever that of `read` does, from the library's private state.
-    probe: Callable[[Any], Any] | None = None
+from caravel.serialization.adapters.interface import OptionAccess
+from caravel.serialization.adapters.registry import OPTION_MODULE_NAMES, get_adapter
+from caravel.serialization.context.option_helpers import Options, access_attribute
 
 
 class _NamedCategory(type):
@@ -76,6 +52,13 @@ def _write_logging_options(logging: Any, options: list[Any]) -> None:
     logging.disable(disabled_level)
 
 
+def _can_logging_change_results(old: list[Any], new: list[Any]) -> bool:
+    """`logging.info` adds a handler for the task's log."""
+    *levels, handlers = new
+    others = [item for item in handlers if getattr(item, "stream", None) is not sys.stderr]
+    return levels != old[:-1] or any(item not in old[-1] for item in others)
+
+
 # Python itself sets `LC_CTYPE` from the environment, to a locale that a worker may lack.
 _DEFAULT_LOCALE = dict.fromkeys(("LC_COLLATE", "LC_MONETARY", "LC_NUMERIC", "LC_TIME"), "C")
 
@@ -110,114 +93,23 @@ def _export_temporary_directory(tempfile: Any) -> object:
     return None if is_default else tempfile.tempdir
 
 
+_NUMPY_ERRORS = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
+_NUMPY_PRINT_OPTIONS = {
+    **{"edgeitems": 3, "threshold": 1000, "floatmode": "maxprec", "precision": 8, "sign": "-"},
+    **{"suppress": False, "linewidth": 75, "nanstr": "nan", "infstr": "inf", "legacy": False},
+    **{"formatter": None, "override_repr": None},
+}
+
+
+def _has_default_numpy_options(numpy: Any, options: dict[str, Any]) -> bool:
+    is_unchanged = _NUMPY_PRINT_OPTIONS.items() >= options["print"].items()
+    return is_unchanged and (options["errors"], options["callback"]) == (_NUMPY_ERRORS, None)
+
+
 def _write_numpy_options(numpy: Any, options: Options) -> None:
     numpy.seterr(**options["errors"])
     numpy.seterrcall(options["callback"])
     numpy.set_printoptions(**options["print"])
-
-
-def _flatten_options(options: Options, prefix: str = "") -> Iterator[tuple[str, Any]]:
-    for name, value in options.items():
-        if isinstance(value, dict):
-            yield from _flatten_options(value, f"{prefix}{name}.")
-        else:
-            yield prefix + name, value
-
-
-def _select_changes(current: Options, options: Options) -> Options:
-    """Leave out equal values, whose option may be deprecated, and names of other versions."""
-    return {name: value for name, value in options.items() if current.get(name, value) != value}
-
-
-_read_pandas_options = operator.attrgetter("_config.config._global_config")
-
-
-def _write_pandas_options(pandas: Any, options: Options) -> None:
-    current = dict(_flatten_options(_read_pandas_options(pandas)))
-    with warnings.catch_warnings(action="ignore"):  # The client has seen the deprecations.
-        for name, value in _select_changes(current, dict(_flatten_options(options))).items():
-            pandas.set_option(name, value)
-
-
-def _write_xarray_options(xarray: Any, options: Options) -> None:
-    with warnings.catch_warnings(action="ignore"):
-        xarray.set_options(**_select_changes(xarray.get_options(), options))
-
-
-# These select or configure a scheduler or a deployment, which a task must not use.
-_DASK_CLIENT_KEYS = frozenset(
-    {"scheduler", "pool", "num_workers", "num-workers", "temporary-directory", "distributed"}
-    | {"cloudprovider", "coiled", "gateway", "jobqueue", "kubernetes", "labextension", "yarn"}
-)
-
-
-def _export_dask_config(dask: Any) -> Options:
-    return {key: item for key, item in dask.config.config.items() if key not in _DASK_CLIENT_KEYS}
-
-
-def _write_dask_config(dask: Any, options: Options) -> None:
-    options = add_credentials(options, dask.config.collect_env(get_process_variables()))
-    _replace_items(dask.config.config, dask.config.merge(*dask.config.defaults, options))
-
-
-def _write_fsspec_config(config: Any, options: Options) -> None:
-    """A credential that stayed on the client comes from the run's or the worker's variables."""
-    variable_options = parse_fsspec_variables(config, get_process_variables())
-    _replace_items(config.conf, add_credentials(options, variable_options))
-
-
-def _write_zarr_config(module: Any, options: Options) -> None:
-    module.config.refresh()  # An update alone would keep the keys that a task has added.
-    module.config.update(options)
-
-
-def _close_other_figures(module: Any, numbers: list[int]) -> None:
-    for number in module.Gcf.figs.keys() - numbers:
-        reference = cached_figures.get(module.Gcf.figs[number])
-        if reference is None or reference() is None:
-            module.Gcf.destroy(number)
-
-
-def _replace_items(target: Options, options: Options) -> None:
-    target.clear()
-    target.update(options)
-
-
-def _get_file_backend(options: Options) -> str | None:
-    """A worker has no display, so Agg stands in for all other backends."""
-    backend = str(dict.get(options, "backend")).lower()
-    if backend.endswith(("inline", "inline_backend")):
-        return _INLINE_BACKEND
-    return backend if backend in ("cairo", "pdf", "pgf", "ps", "svg") else None
-
-
-def select_plot_options(parameters: Options) -> tuple[str | None, Options]:
-    """Return the file backend in `parameters`, and the items that do not concern a display."""
-    options = dict(dict.items(parameters))
-    backend = _get_file_backend(options)
-    for name in ("backend", "backend_fallback", "interactive"):
-        options.pop(name, None)
-    return backend, options
-
-
-def export_plot_options(matplotlib: Any) -> Options:
-    backend, options = select_plot_options(matplotlib.rcParams)
-    changes = _select_changes(matplotlib.rcParamsDefault, options)
-    return changes | {"backend": backend} if backend else changes
-
-
-def _write_plot_options(matplotlib: Any, options: Options) -> None:
-    if (backend := _get_file_backend(options)) != _get_file_backend(matplotlib.rcParams):
-        matplotlib.use(backend or "agg")
-    options.pop("backend", None)  # `pyplot` keeps the one that it has selected.
-    dict.update(matplotlib.rcParams, options)  # The values are already validated.
-
-
-def _export_special_errors(special: Any) -> Options | None:
-    """Only `memory` has another default than "ignore"."""
-    actions: Options = special.geterr()
-    is_default = all(x == ("raise" if key == "memory" else "ignore") for key, x in actions.items())
-    return None if is_default else actions
 
 
 def _export_time_zone_path(zoneinfo: Any) -> object:
@@ -231,40 +123,12 @@ def _write_time_zone_path(zoneinfo: Any, directories: tuple[str, ...]) -> None:
     zoneinfo.ZoneInfo.clear_cache()
 
 
-# These select the devices and the directories of a machine.
-_JAX_MACHINE_OPTION = re.compile(r"platform|device|backend|address|_dir|_to$|_path")
-
-
-def _export_jax_options(jax: Any) -> Options:
-    return {k: v for k, v in jax.config.values.items() if not _JAX_MACHINE_OPTION.search(k)}
-
-
-def _write_jax_options(jax: Any, options: Options) -> None:
-    for name, value in _select_changes(jax.config.values, options).items():
-        jax.config.update(name, value)
-
-
-def _probe_polars_options(polars: Any) -> list[object]:
-    variables, names = vars(os.environ)["_data"], polars.config._POLARS_CFG_ENV_VARS
-    values = map(operator.call, polars.config._POLARS_CFG_DIRECT_VARS.values())
-    return [*values, *map(variables.get, map(os.environ.encodekey, names))]
-
-
-def _write_color_codes(colors: Any, codes: Options) -> None:
-    for code, color in codes.items():
-        colors.get_named_colors_mapping()[code] = color
-
-
-def _access_attribute(name: str) -> OptionAccess:
-    return OptionAccess(
-        operator.attrgetter(name), lambda module, value: setattr(module, name, value)
-    )
-
-
-OPTION_TABLE: dict[str, OptionAccess] = {
+_STANDARD_OPTIONS: dict[str, OptionAccess] = {
     "sys": OptionAccess(
         lambda sys: (sys.getrecursionlimit(), sys.get_int_max_str_digits()),
         _write_interpreter_limits,
+        # Some imports raise the recursion limit, which changes no result that a task has had.
+        is_default=lambda sys, limits: limits[1] == sys.int_info.default_max_str_digits,
     ),
     "calendar": OptionAccess(
         lambda calendar: calendar.firstweekday(),
@@ -294,8 +158,15 @@ OPTION_TABLE: dict[str, OptionAccess] = {
         lambda logging: [logging.root.level, logging.root.manager.disable, logging.root.handlers],
         _write_logging_options,
         lambda logging: [logging.root.level, logging.root.manager.disable, []],
+        can_change_results=_can_logging_change_results,
+        keeps_imports=True,
     ),
-    "tempfile": _access_attribute("tempdir")._replace(export=_export_temporary_directory),
+    "tempfile": access_attribute("tempdir")._replace(
+        export=_export_temporary_directory,
+        can_change_results=lambda old, new: bool(
+            _export_temporary_directory(sys.modules["tempfile"])
+        ),
+    ),
     "zoneinfo": OptionAccess(
         operator.attrgetter("_tzpath.TZPATH"), _write_time_zone_path, _export_time_zone_path
     ),
@@ -310,49 +181,22 @@ OPTION_TABLE: dict[str, OptionAccess] = {
             numpy._core.umath._extobj_contextvar.get(),
             numpy._core.arrayprint.format_options.get(),
         ],
+        is_default=_has_default_numpy_options,
     ),
-    "scipy.special": OptionAccess(
-        operator.methodcaller("geterr"),
-        lambda special, actions: special.seterr(**actions),
-        _export_special_errors,
-    ),
-    "pandas": OptionAccess(_read_pandas_options, _write_pandas_options),
-    "xarray": OptionAccess(lambda xarray: xarray.core.options.OPTIONS, _write_xarray_options),
-    "dask": OptionAccess(lambda dask: dask.config.config, _write_dask_config, _export_dask_config),
-    "rasterio": OptionAccess(read_gdal_options, write_gdal_options),
-    "sklearn": OptionAccess(
-        lambda sklearn: sklearn.get_config(),
-        lambda sklearn, options: sklearn.set_config(
-            **_select_changes(sklearn.get_config(), options)
-        ),
-        probe=operator.attrgetter("_config._threadlocal.global_config"),
-    ),
-    "fsspec.config": OptionAccess(lambda config: config.conf, _write_fsspec_config, default={}),
-    "zarr.core.config": OptionAccess(lambda module: module.config.config, _write_zarr_config),
-    "matplotlib": OptionAccess(
-        lambda matplotlib: dict(dict.items(matplotlib.rcParams)),
-        _write_plot_options,
-        export_plot_options,
-        probe=lambda matplotlib: list(dict.values(matplotlib.rcParams)),
-    ),
-    # Nothing is sent. An executor closes the figures that a task has left open in `pyplot`.
-    FIGURE_MODULE_NAME: OptionAccess(
-        lambda module: sorted(module.Gcf.figs), _close_other_figures, lambda _: None
-    ),
-    "matplotlib.colors": OptionAccess(  # Seaborn's themes redefine these codes.
-        lambda colors: {code: colors.get_named_colors_mapping()[code] for code in "bgrmyck"},
-        _write_color_codes,
-    ),
-    "jax": OptionAccess(lambda jax: jax.config.values, _write_jax_options, _export_jax_options),
-    "polars": OptionAccess(
-        lambda polars: polars.Config.save(),
-        lambda polars, text: polars.Config.load(text),
-        probe=_probe_polars_options,
-    ),
-    "PIL.Image": _access_attribute("MAX_IMAGE_PIXELS"),
-    "PIL.ImageFile": _access_attribute("LOAD_TRUNCATED_IMAGES"),
-    "torch": OptionAccess(read_torch_options, write_torch_options),
     "warnings": OptionAccess(
-        lambda module: module.filters, _write_warning_filters, _export_warning_filters
+        lambda module: module.filters,
+        _write_warning_filters,
+        _export_warning_filters,
+        # Many imports add a filter, and only one that raises can change a result.
+        is_default=lambda _, filters: all(action != "error" for action, *_ in filters),
+        can_change_results=lambda old, new: any(item[0] == "error" for item in (*old, *new)),
     ),
 }
+# The filters follow all others, whose writes may change them.
+OPTION_NAMES = dict.fromkeys(
+    [*list(_STANDARD_OPTIONS)[:-1], *OPTION_MODULE_NAMES, "warnings"]
+).keys()
+
+
+def get_option_access(module_name: str) -> OptionAccess:
+    return _STANDARD_OPTIONS.get(module_name) or get_adapter(module_name).options[module_name]

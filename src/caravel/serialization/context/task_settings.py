@@ -8,11 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.serialization.context.library_options import TaskOptions
-from caravel.serialization.context.option_table import (
-    FIGURE_MODULE_NAME,
-    OPTION_TABLE,
-    select_plot_options,
-)
+from caravel.serialization.context.option_table import get_option_access
 from caravel.serialization.context.task_variables import TaskVariables, assign_variables
 from caravel.serialization.context.working_directory import WorkingDirectory
 from caravel.serialization.task_state.library_registries import process_settings
@@ -51,7 +47,7 @@ class TaskSettings:
         if threading.current_thread() is threading.main_thread():
             changed_options = self._options.snapshot.read_changed_options()
             for library_name, (initial_options, options) in changed_options.items():
-                if _can_change_results(library_name, initial_options, options):
+                if get_option_access(library_name).can_change_results(initial_options, options):
                     settings[self._write_options, library_name] = (options,)
         return settings
 
@@ -63,22 +59,6 @@ class TaskSettings:
 
     def _write_options(self, library_name: str, options: tuple[Any] | None) -> None:
         self._options.snapshot.write_options(library_name, *options or ())
-
-
-def _can_change_results(library_name: str, initial_options: Any, options: Any) -> bool:
-    """Imports add warning filters, and `gettempdir` and `pyplot` cache defaults in options."""
-    if library_name == "warnings":
-        return any(item[0] == "error" for item in (*initial_options, *options))
-    if library_name == "logging":  # `logging.info` adds a handler for the task's log.
-        *levels, handlers = options
-        others = [item for item in handlers if getattr(item, "stream", None) is not sys.stderr]
-        return levels != initial_options[:-1] or any(x not in initial_options[-1] for x in others)
-    if library_name == "tempfile":
-        export = OPTION_TABLE[library_name].export
-        return export is not None and bool(export(sys.modules[library_name]))
-    if library_name == "matplotlib":
-        return select_plot_options(initial_options) != select_plot_options(options)
-    return library_name != FIGURE_MODULE_NAME
 
 
 def _write_umask(_: None, umask: int) -> None:

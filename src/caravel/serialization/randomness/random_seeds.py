@@ -17,6 +17,8 @@ from types import ModuleType
 from typing import Any
 
 from caravel.protocol.plan import RANDOM_SEEDS_SIZE, build_task_seed
+from caravel.serialization.adapters.interface import GeneratorAccess
+from caravel.serialization.adapters.registry import SEEDED_MODULE_NAME, get_adapter
 from caravel.serialization.randomness.reseeding import reseeding_log
 
 _SEED_SIZE = 8
@@ -37,8 +39,6 @@ def _view_twister(address: int) -> memoryview:
 
 
 class _StandardGenerator:
-    module_name = "random"
-
     def __init__(self, generator: Any) -> None:
         self._generator = generator
         # CPython's struct has the index, and then the words.
@@ -60,8 +60,6 @@ class _StandardGenerator:
 
 
 class _NumpyGenerator:
-    module_name = "numpy.random"
-
     def __init__(self) -> None:
         self._bit_generator: Any = None  # Owns `_memory`, which has the words and then the index.
         self._memory = memoryview(b"")
@@ -88,33 +86,20 @@ class _NumpyGenerator:
         return lambda: (module.set_bit_generator(bit_generator), module.set_state(state))
 
 
-class _TorchGenerator:
-    module_name = "torch"
-    _seeded_state: Any = None
-
-    def set_seed(self, module: Any, seed: bytes) -> None:
-        # It uses 32 bits of its seed, so a sum, unlike a hash, is distinct within a plan.
-        module.default_generator.manual_seed(sum(struct.unpack("<QI", seed)) % 2**32)
-        self._seeded_state = module.default_generator.get_state()
-
-    def has_drawn(self, module: Any) -> bool:
-        state = module.default_generator.get_state()
-        return self._seeded_state is None or not state.equal(self._seeded_state)
-
-    def draw_seed(self, module: Any) -> bytes:
-        return int(module.randint(2**63 - 1, (), device="cpu")).to_bytes(_SEED_SIZE, "little")
-
-    def save_state(self, module: Any) -> Callable[[], object]:
-        return functools.partial(module.set_rng_state, module.get_rng_state())
+# By the module of a global generator, the offset of its seed in those of a plan.
+_OFFSETS = {"random": 0, "numpy.random": _SEED_SIZE, SEEDED_MODULE_NAME: 2 * _SEED_SIZE}
 
 
-# By the offset of their seeds in those of a plan.
-_GENERATORS: dict[int, _StandardGenerator | _NumpyGenerator | _TorchGenerator] = {
-    0: _StandardGenerator(vars(random)["_inst"]),
-    _SEED_SIZE: _NumpyGenerator(),
-    2 * _SEED_SIZE: _TorchGenerator(),
-}
-_OFFSETS = {generator.module_name: offset for offset, generator in _GENERATORS.items()}
+class _GeneratorTable(dict[int, GeneratorAccess]):
+    def __missing__(self, offset: int) -> GeneratorAccess:
+        access = get_adapter(SEEDED_MODULE_NAME).generators
+        assert access is not None
+        return self.setdefault(offset, access)
+
+
+_GENERATORS = _GeneratorTable(
+    {0: _StandardGenerator(vars(random)["_inst"]), _SEED_SIZE: _NumpyGenerator()}
+)
 
 
 class TaskSeeder:
@@ -139,7 +124,7 @@ class TaskSeeder:
     def draw_seeds(self) -> bytes:
         """Return the seeds of a new plan. This advances each global generator."""
         self._draw_count += 1
-        seeds = b"".join(map(self._draw_seed, _GENERATORS))
+        seeds = b"".join(map(self._draw_seed, _OFFSETS))
         reseeding_log.record_plan(seeds)
         return seeds
 
@@ -155,10 +140,10 @@ class TaskSeeder:
                 mask |= _GENERATORS[offset].has_drawn(module) << offset // _SEED_SIZE
         return mask
 
-    def _draw_seed(self, offset: int) -> bytes:
-        generator = _GENERATORS[offset]
-        if (module := sys.modules.get(generator.module_name)) is not None:
-            return generator.draw_seed(module)
+    def _draw_seed(self, module_name: str) -> bytes:
+        offset = _OFFSETS[module_name]
+        if (module := sys.modules.get(module_name)) is not None:
+            return _GENERATORS[offset].draw_seed(module)
         if not self._task_seed:
             return os.urandom(_SEED_SIZE)
         # These are NumPy's own draws, so it does not matter whether an earlier task imported it.
@@ -171,9 +156,9 @@ class TaskSeeder:
         """Enclose a task that runs in a client, or inside another task."""
         outer_state = self._task_seed, self._draw_count, self._has_forked
         with contextlib.ExitStack() as stack:
-            for generator in _GENERATORS.values():
-                if (module := sys.modules.get(generator.module_name)) is not None:
-                    stack.callback(generator.save_state(module))
+            for name, offset in _OFFSETS.items():
+                if (module := sys.modules.get(name)) is not None:
+                    stack.callback(_GENERATORS[offset].save_state(module))
             self.seed_generators(task_seed)
             try:
                 yield

@@ -13,6 +13,7 @@ import types
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from caravel.serialization.adapters.registry import get_adapter, list_active_adapters
 from caravel.serialization.context.executed_code import (
     count_executed_code,
     list_executed_code,
@@ -74,8 +75,6 @@ _MAX_PASSED_TABLE_LENGTH = 10_000
 # These belong to the process, or are sent in its context.
 _EXCLUDED_PREFIXES = (
     *("sys.", "os.environ", "logging.", "warnings.", "tempfile.tempdir", "threading."),
-    *("pandas.options.", "matplotlib.rcParams", "matplotlib.pyplot.rcParams", "dask.config."),
-    *("fsspec.config.", "pylab.rcParams", "dask.base.named_schedulers"),
     *(f"{name}." for name in TOOL_PACKAGES),
 )
 
@@ -185,7 +184,8 @@ def _scan_source(source: UserSource) -> CodePaths:
 def _is_sent(path: GlobalPath) -> bool:
     is_installed = get_module_kind(path.module_name) is ModuleKind.INSTALLED
     dotted_name = ".".join((path.module_name, *path.names))
-    return is_installed and not dotted_name.startswith(_EXCLUDED_PREFIXES)
+    prefixes = _EXCLUDED_PREFIXES + get_adapter(path.module_name).option_prefixes
+    return is_installed and not dotted_name.startswith(prefixes)
 
 
 def _is_plain_table(value: Any) -> bool:
@@ -264,8 +264,8 @@ def _resolve_path(path: GlobalPath, imports: dict[int, GlobalPath]) -> Iterator[
 def list_version_getters() -> list[Callable[[], object]]:
     """Return functions whose results change when `list_targets` may, without a new import."""
     cells = get_namespace(sys.modules.get("__main__")).get("_ih")
-    colormaps = get_namespace(sys.modules.get("matplotlib")).get("colormaps")
-    lengths = [functools.partial(len, item) for item in (cells, colormaps) if item is not None]
+    tables = (item for adapter in list_active_adapters() for item in adapter.list_registry_tables())
+    lengths = [functools.partial(len, item) for item in (cells, *tables) if item is not None]
     return [*lengths, *([count_executed_code] if hasattr(sys, "ps1") else [])]
 
 

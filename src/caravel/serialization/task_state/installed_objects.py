@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
+from caravel.serialization.adapters.registry import list_active_adapters
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind, get_namespace
 from caravel.serialization.pickling.columns import Reduction
 from caravel.serialization.task_state.live_state import get_active_state
@@ -27,12 +28,6 @@ from caravel.serialization.task_state.plugin_items import (
 from caravel.serialization.task_state.references import is_plain_class
 
 CONTAINER_TYPES = dict, list, set
-# The context sends the content of these, and restores it after each task.
-_CONTEXT_OBJECT_NAMES = (
-    *(("warnings", "filters"), ("pandas", "options"), ("jax", "config")),
-    *(("matplotlib", "rcParams"), ("matplotlib", "colormaps"), ("zarr.core.config", "config")),
-    *(("dask.config", "config"), ("xarray.core.options", "OPTIONS"), ("fsspec.config", "conf")),
-)
 
 # By `id`, the containers that grew while a task imported modules of their package.
 _extended_containers: dict[int, object] = {}
@@ -68,9 +63,11 @@ def is_linkable(value: object) -> bool:
 
 def collect_context_references() -> dict[int, Reduction]:
     """Return by `id` the reductions of the objects that hold the options of libraries."""
+    # The context sends their content, and restores it after each task.
+    names = [name for adapter in list_active_adapters() for name in adapter.option_objects]
     return {
         id(namespace[name]): Reduction(pkgutil.resolve_name, (f"{module_name}:{name}",))
-        for module_name, name in _CONTEXT_OBJECT_NAMES
+        for module_name, _, name in (item.partition(":") for item in ("warnings:filters", *names))
         if name in (namespace := get_namespace(sys.modules.get(module_name)))
     }
 

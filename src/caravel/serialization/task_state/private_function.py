@@ -3,10 +3,10 @@
 import functools
 import importlib
 import itertools
-import sys
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
+from caravel.serialization.adapters.registry import list_active_adapters
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.pickling.reducers import cached_function_hook
 from caravel.serialization.randomness.generators import (
@@ -30,8 +30,7 @@ from caravel.serialization.task_state.resources import guard_resources
 from caravel.serialization.task_state.shared_caches import GeneratorSearch, SharedCache
 from caravel.serialization.task_state.snapshot import Lookup, StateSnapshot
 from caravel.serialization.task_state.stored_function import decode_function
-from caravel.serialization.user_classes.classes import list_copied_classes
-from caravel.serialization.values import deserialize_value, load_pickle, serialize_value
+from caravel.serialization.values import deserialize_value, load_pickle
 
 LiteralLoader = Callable[[Sequence[int]], list[memoryview]]
 """Returns a private, writable copy of the literal at each index into `literal_blob_ids`."""
@@ -142,7 +141,9 @@ class PrivateFunction:
             function = self._deserialize_function()
         finally:
             cached_function_hook.reset(token)
-        _register_dask_tokens()
+        for adapter in list_active_adapters():
+            if adapter.prepare_function:
+                adapter.prepare_function()
         self._take_snapshot([function, *(value for _, _, value in state.assignments)])
         if self._shared_caches:
             self._update_caches(discarded[0])
@@ -243,13 +244,3 @@ class PrivateFunction:
 def _find_setup_generators(setup_version: int) -> list[object]:
     """`setup_version` is the cache key."""
     return find_user_generators(setups.values.values())
-
-
-def _register_dask_tokens() -> None:
-    """Dask groups keys by their cloudpickle, which gives a script's class a random ID."""
-    if tokenize := sys.modules.get("dask.tokenize"):
-        for cls in list_copied_classes():
-            if not hasattr(cls, "__dask_tokenize__"):
-                tokenize.normalize_token.register(
-                    cls, lambda value: b"".join(serialize_value(value))
-                )

@@ -10,8 +10,8 @@ import weakref
 from collections.abc import Callable, Hashable
 from typing import Any
 
+from caravel.serialization.adapters.registry import list_active_adapters
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.context.option_table import FIGURE_MODULE_NAME, cached_figures
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 from caravel.serialization.randomness.generators import find_user_generators
 from caravel.serialization.task_state.cache_aliases import (
@@ -153,7 +153,11 @@ class SharedCache:
         try:
             is_compared = self._monitored_count <= _MONITORED_MISS_COUNT and not self._has_effects
             snapshot = take() if is_compared and (take := self._take_snapshot()) else None
-            handlers, figures = _collect_handlers(), _collect_figures()
+            adapters = list_active_adapters()
+            handlers, figures = (
+                _collect_handlers(),
+                {x for item in adapters for x in item.list_open_objects()},
+            )
             result = self._function(*args, **kwargs)
             transition = Transition(settings, running_task.read_settings(), nested_calls.copy())
             self._transitions.record_call(call_key, transition)
@@ -165,9 +169,10 @@ class SharedCache:
                 )
             self._is_repeatable &= _collect_handlers() <= handlers
             if not (self._has_effects and self._is_repeatable):
-                new_figures = _collect_figures() - figures
-                cached_figures.update(dict.fromkeys(new_figures, self._reference))
-                self._has_figures |= bool(new_figures)
+                for adapter in list_active_adapters():
+                    if new_figures := set(adapter.list_open_objects()) - figures:
+                        adapter.keep_open(new_figures, self._reference)
+                        self._has_figures = True
             return result
         finally:
             _nested_calls.reset(token)
@@ -256,12 +261,6 @@ def _collect_handlers() -> set[tuple[str, int]]:
         for handler in getattr(logger, "handlers", ())
         if get_module_kind(name.partition(".")[0]) is not ModuleKind.INSTALLED
     }
-
-
-def _collect_figures() -> set[object]:
-    """Return the managers of pyplot's open figures. Another thread may be importing pyplot."""
-    registry = getattr(sys.modules.get(FIGURE_MODULE_NAME), "Gcf", None)
-    return set(registry.figs.values()) if registry else set()
 
 
 def _call_with_monitor(

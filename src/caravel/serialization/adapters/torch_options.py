@@ -4,33 +4,27 @@ import contextlib
 import sys
 from typing import Any
 
+from caravel.serialization.context.task_modes import task_modes
+
 _AUTOCAST_DEVICE_TYPES = "cpu", "cuda", "mps", "xpu"
 
 _Modes = dict[str, Any]
 
 
 class BlockModes:
-    """The modes of `with` blocks: `autocast`, `inference_mode` and `device`.
-
-    They change how a tensor is created, so an executor defers them while it runs setup functions
-    and loads values. The client created those tensors before it entered the block.
-    """
+    """The modes of `with` blocks: `autocast`, `inference_mode` and `device`. See `task_modes`."""
 
     def __init__(self) -> None:
-        self._is_deferred = False
         self._torch: Any = None
         self._modes: _Modes = {}
         self._stack = contextlib.ExitStack()
 
-    def defer_modes(self) -> None:
-        self._is_deferred = True
-        if self._torch is not None:
-            self._stack.close()
+    def exit_modes(self) -> None:
+        self._stack.close()
 
     def enter_modes(self) -> None:
-        self._is_deferred = False
         torch, modes, stack = self._torch, self._modes, self._stack
-        if torch is None or (old_modes := _read_active_modes(torch)) == modes:
+        if (old_modes := _read_active_modes(torch)) == modes:
             return
         if ("inference" in modes) != ("inference" in old_modes):
             is_grad_enabled = torch.is_grad_enabled()
@@ -48,20 +42,22 @@ class BlockModes:
 
     def read_modes(self, torch: Any) -> _Modes:
         modes = _read_active_modes(torch)
-        return self._modes | modes if self._is_deferred else modes
+        return self._modes | modes if task_modes.is_deferred else modes
 
     def write_modes(self, torch: Any, modes: _Modes, is_grad_enabled: bool) -> None:
         self._stack.close()
+        if self._torch is None:
+            task_modes.libraries.append(self)
         self._torch, self._modes = torch, modes
         torch.set_grad_enabled(is_grad_enabled)
-        if self._is_deferred:  # An earlier task may have left a block open.
+        if task_modes.is_deferred:  # An earlier task may have left a block open.
             _write_autocast(torch, {})
             torch.clear_autocast_cache()
         else:
             self.enter_modes()
 
 
-block_modes = BlockModes()
+_block_modes = BlockModes()
 
 
 def suspend_inference_mode() -> contextlib.AbstractContextManager[Any]:
@@ -108,7 +104,7 @@ def _write_autocast(torch: Any, modes: _Modes) -> None:
 
 def read_torch_options(torch: Any) -> tuple[Any, ...]:
     """The fourth item has the further modes. It is omitted if they have their defaults."""
-    modes = block_modes.read_modes(torch)
+    modes = _block_modes.read_modes(torch)
     if torch.is_deterministic_algorithms_warn_only_enabled():
         modes["warn_only"] = True
     is_deterministic = torch.are_deterministic_algorithms_enabled()
@@ -120,7 +116,7 @@ def write_torch_options(torch: Any, options: tuple[Any, ...]) -> None:
     default_dtype, is_grad_enabled, is_deterministic = options[:3]
     modes = dict(options[3]) if len(options) > 3 else {}
     is_warn_only = modes.pop("warn_only", False)
-    block_modes.write_modes(torch, modes, is_grad_enabled)
+    _block_modes.write_modes(torch, modes, is_grad_enabled)
     torch.set_default_dtype(default_dtype)
     if (is_deterministic, is_warn_only) != (
         torch.are_deterministic_algorithms_enabled(),
