@@ -9,7 +9,7 @@ import tempfile
 
 import pytest
 
-from caravel.serialization.resource_types import postgres_session
+from caravel.serialization.adapters import psycopg_session
 from caravel.serialization.resource_types.base import ResourceStateError
 from tests.support import wait_until
 
@@ -45,7 +45,7 @@ def connection(request, socket_directory):
 def test_session_is_read_without_a_transaction(connection):
     connection.cursor().execute("SET search_path = 'région'")
     connection.commit()
-    session = postgres_session.read_session(connection)
+    session = psycopg_session.read_session(connection)
     assert session == (None, False, [["search_path", '"région"'], ["role", "none"]])
     connection.autocommit = True  # It raises inside a transaction.
 
@@ -53,11 +53,11 @@ def test_session_is_read_without_a_transaction(connection):
 def test_failed_query_keeps_the_users_transaction(connection, monkeypatch):
     cursor = connection.cursor()
     cursor.execute("CREATE TEMPORARY TABLE rows AS SELECT 1")
-    session = postgres_session.read_session(connection)
+    session = psycopg_session.read_session(connection)
     assert session.transaction_id and session.has_temporary_tables
-    monkeypatch.setattr(postgres_session, "_SESSION_QUERY", b"SELECT 1 / 0")
+    monkeypatch.setattr(psycopg_session, "_SESSION_QUERY", b"SELECT 1 / 0")
     with pytest.raises(ResourceStateError, match="division by zero"):
-        postgres_session.read_session(connection)
+        psycopg_session.read_session(connection)
     connection.commit()
     cursor.execute("SELECT count(*) FROM rows")
     assert cursor.fetchone() == (1,)

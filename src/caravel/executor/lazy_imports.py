@@ -7,10 +7,11 @@ import os
 import sys
 from types import FrameType
 
+from caravel.serialization.adapters.names import LOADER_PACKAGES
 from caravel.serialization.context.user_code import is_importing_library, is_user_file
 
 # They import whatever their caller names.
-_LOADER_PACKAGES = sys.stdlib_module_names | {"caravel", "cloudpickle", "dill", "joblib"}
+_LOADER_PACKAGES = sys.stdlib_module_names | LOADER_PACKAGES | {"caravel"}
 _STANDARD_PACKAGES = sys.stdlib_module_names - {"antigravity", "this"}
 
 

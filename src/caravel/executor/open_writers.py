@@ -8,48 +8,32 @@ import itertools
 import operator
 import sys
 from collections.abc import Callable, Container, Iterator
-from typing import Any, NamedTuple
+from typing import Any
 
-from caravel.executor.hidden_writers import arrow_writers
+from caravel.serialization.adapters.interface import WriterType
+from caravel.serialization.adapters.registry import list_active_adapters
 
 _STREAM_BASE: Any = io.IOBase.__base__
 _flush_c_streams = ctypes.CDLL(None).fflush
 
 
-class _WriterType(NamedTuple):
-    module_name: str
-    class_name: str
-    is_writing: Callable[[Any], object]
-    write_out: Callable[[Any], object] = operator.methodcaller("close")
-
-
 _is_writable = operator.methodcaller("writable")
-_flush = operator.methodcaller("flush")
-_FLUSHED_TYPES = (
-    _WriterType("h5py", "HLObject", lambda x: x and x.file.mode != "r", lambda x: x.file.flush()),
-    _WriterType("tables", "File", lambda file: file.isopen and file.mode != "r", _flush),
-    _WriterType(
-        "netCDF4", "Dataset", lambda x: x.isopen() and "://" not in x.filepath(), lambda x: x.sync()
-    ),
-)
-# Their files are unreadable until `close` writes a trailer. A type precedes those that it can wrap.
+# A type precedes those that it can wrap, and so do those of adapters.
 _CLOSED_TYPES = (
-    _WriterType("pyarrow.parquet", "ParquetWriter", lambda writer: writer.is_open),
-    _WriterType("pyarrow.orc", "ORCWriter", lambda writer: writer.is_open),
-    _WriterType("rasterio.io", "DatasetWriterBase", lambda dataset: not dataset.closed),
-    _WriterType("zipfile", "_ZipWriteFile", lambda member: not member.closed),
-    _WriterType("zipfile", "ZipFile", lambda archive: archive.fp and archive.mode != "r"),
-    _WriterType("tarfile", "TarFile", lambda archive: not archive.closed and archive.mode != "r"),
-    _WriterType("gzip", "GzipFile", lambda file: not file.closed and file.writable()),
-    _WriterType("bz2", "BZ2File", _is_writable),
-    _WriterType("lzma", "LZMAFile", _is_writable),
-    _WriterType("compression.zstd", "ZstdFile", _is_writable),
+    WriterType("close", "zipfile", "_ZipWriteFile", lambda member: not member.closed),
+    WriterType("close", "zipfile", "ZipFile", lambda archive: archive.fp and archive.mode != "r"),
+    WriterType(
+        "close", "tarfile", "TarFile", lambda archive: not archive.closed and archive.mode != "r"
+    ),
+    WriterType("close", "gzip", "GzipFile", lambda file: not file.closed and file.writable()),
+    WriterType("close", "bz2", "BZ2File", _is_writable),
+    WriterType("close", "lzma", "LZMAFile", _is_writable),
+    WriterType("close", "compression.zstd", "ZstdFile", _is_writable),
 )
-# Their `close` uploads the file, so it follows all other steps.
-_UPLOADED_TYPES = (
-    _WriterType("fsspec.spec", "AbstractBufferedFile", _is_writable),
-    _WriterType("fsspec.implementations.cached", "LocalTempFile", lambda file: not file.closed),
-)
+
+
+def has_open_upload() -> bool:
+    return any(item.has_open_upload() for item in list_active_adapters() if item.has_open_upload)
 
 
 def flush_writers(descriptors: set[int]) -> bool:
@@ -57,7 +41,12 @@ def flush_writers(descriptors: set[int]) -> bool:
 
     A descriptor's number and path do not identify its objects, so each call lists them again.
     """
-    names = [item[:2] for item in (*_FLUSHED_TYPES, *_CLOSED_TYPES, *_UPLOADED_TYPES)]
+    adapters = list_active_adapters()
+    writer_types = [
+        *(item for adapter in adapters for item in adapter.writer_types),
+        *_CLOSED_TYPES,
+    ]
+    names = [(item.module_name, item.class_name) for item in writer_types]
     bases = {name: getattr(sys.modules.get(name[0]), name[1], None) for name in names}
     class_ids = {id(cls) for base in (_STREAM_BASE, *bases.values()) for cls in _list_classes(base)}
     objects = gc.get_objects()
@@ -67,10 +56,10 @@ def flush_writers(descriptors: set[int]) -> bool:
     def list_instances(base: type) -> list[Any]:
         return [item for item in objects if base in type(item).__mro__]
 
-    def write_out(writer_types: tuple[_WriterType, ...]) -> int:
+    def write_out(step: str) -> int:
         count = 0
-        for module_name, class_name, is_writing, write_out_data in writer_types:
-            if base := bases[module_name, class_name]:
+        for own_step, module_name, class_name, is_writing, write_out_data in writer_types:
+            if own_step == step and (base := bases[module_name, class_name]):
                 for writer in _filter_objects(is_writing, list_instances(base)):
                     with contextlib.suppress(ValueError):  # The task has closed the file below it.
                         write_out_data(writer)
@@ -84,12 +73,12 @@ def flush_writers(descriptors: set[int]) -> bool:
 
     streams = list_instances(_STREAM_BASE)
     flush_streams()
-    write_out(_FLUSHED_TYPES)
-    closed_count = write_out(_CLOSED_TYPES)
+    write_out("flush")
+    closed_count = write_out("close")
     flush_streams()  # A wrapper has written to the stream below it.
-    known_descriptors = set(_filter_descriptors(streams))
-    closed_count += arrow_writers.write_out(descriptors - known_descriptors)
-    closed_count += write_out(_UPLOADED_TYPES)
+    other_descriptors = descriptors - set(_filter_descriptors(streams))
+    closed_count += sum(item.write_out_descriptors(other_descriptors) for item in adapters)
+    closed_count += write_out("upload")
     _flush_c_streams(None)
     return closed_count > 0
 

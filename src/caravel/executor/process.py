@@ -17,11 +17,10 @@ from caravel.executor.child_processes import exit_forked_child
 from caravel.executor.failures import build_failure, select_failure_kind, set_arguments_text
 from caravel.executor.functions import FunctionCache
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
-from caravel.executor.hidden_writers import remote_writers
 from caravel.executor.inputs import InputReader, LiteralViews
 from caravel.executor.lazy_imports import LazyImportRecorder
 from caravel.executor.leaks import LeakDetector
-from caravel.executor.open_writers import flush_writers
+from caravel.executor.open_writers import flush_writers, has_open_upload
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure, build_exposure_error
@@ -172,7 +171,7 @@ class Executor:
         """Flush the task's files. Its successors and its client can read them after the reply."""
         try:
             descriptors = self.leak_detector.list_written_descriptors()
-            if descriptors or remote_writers.has_open_file():
+            if descriptors or has_open_upload():
                 reply = self._flush_files(descriptors, reply)
             self._leaks = self.leak_detector.find_leaks()
         except OSError:

@@ -53,7 +53,7 @@ from caravel.system.garbage_collection import pause_garbage_collection
 
 _CACHED_DEFINITIONS_COUNT = 16
 # Dask's key for a callable instance is its `repr` and a token.
-_DASK_CALLABLE_STATE = re.compile(r"(?<=\w)\(.*(?=-[0-9a-f]{8})")
+_CALLABLE_STATE = re.compile(r"(?<=\w)\(.*(?=-[0-9a-f]{8})")
 _ARRAY_MODULE_NAME = b"caravel.serialization.arrays"
 _save_output = task(return_value, name="save_output")
 
@@ -351,7 +351,7 @@ def _build_templates(
 def _encode_keys(graph: OrderedGraph) -> bytes | None:
     if graph.nodes[-1].key is None:
         return None
-    texts = (_DASK_CALLABLE_STATE.sub("", str(node.key)) for node in graph.nodes)
+    texts = (_CALLABLE_STATE.sub("", str(node.key)) for node in graph.nodes)
     keys = [text[: limits.MAX_NAME_LENGTH] for text in texts]
     return compress_task_keys([key if key.isprintable() else ascii(key) for key in keys])
 

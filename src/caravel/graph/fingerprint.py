@@ -19,11 +19,13 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from caravel.graph.dask_adapter.directories import select_first
+from caravel.graph.dask_adapter.function_names import CONTAINER_FUNCTION_NAMES, FINALIZE_STORE_NAME
 from caravel.graph.dask_adapter.read_monitor import load_chunk
 from caravel.graph.dask_adapter.runtime import Step, run_steps
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task, item_repeat_counts
 from caravel.protocol.errors import GraphError
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.arguments.decoder import load_with_parts
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
@@ -46,7 +48,7 @@ from caravel.serialization.task_state.class_state import get_plain_function, sel
 from caravel.serialization.task_state.live_state import client_instances
 from caravel.serialization.task_state.resources import describe_resource
 from caravel.serialization.task_state.state_reducers import find_state_reducer
-from caravel.serialization.user_classes.classes import describe_class_layout, get_package_name
+from caravel.serialization.user_classes.classes import describe_class_layout
 from caravel.serialization.values import deserialize_value
 
 _SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
@@ -54,11 +56,9 @@ _CODE_TYPES = Task, types.ModuleType, types.FunctionType, types.CodeType, types.
 # Later versions record which equal objects are identical.
 _MARSHAL_VERSION = 2
 _FINGERPRINT_PREFIX = b"caravel2"
-_CONTAINER_FUNCTION_NAMES = frozenset({("builtins", "tuple"), ("dask", "to_container")})
 _LINK_FUNCTION_NAMES = b"build_global_view", b"resolve_global_object", b"resolve_instance"
 # Their module and their reductions differ between Python versions.
 _PATH_TYPES = pathlib.PosixPath, pathlib.PurePosixPath, pathlib.PureWindowsPath
-_XARRAY_CLASS_NAMES = frozenset({("xarray", "DataArray"), ("xarray", "Dataset")})
 
 
 def compute_graph_fingerprint(outputs: object) -> bytes:
@@ -267,11 +267,11 @@ class _GraphHasher(_BaseHasher):
         target = getattr(function, "value", function)
         module_name = str(getattr(target, "__module__", ""))
         name = module_name.partition(".")[0], str(getattr(target, "__name__", ""))
-        if name == ("xarray", "_finalize_store") and args:
-            # xarray lists the writes in hash order, and this function only waits for them.
+        if name == FINALIZE_STORE_NAME and args:
+            # Its caller lists the writes in hash order, and it only waits for them.
             args = sorted(self._iterate_items(self.hash_value(args[0]))), *args[1:]
         digest = super()._hash_call(function, *args, **kwargs)
-        if name in _CONTAINER_FUNCTION_NAMES:
+        if name in CONTAINER_FUNCTION_NAMES:
             self._container_items[digest] = list(map(self.hash_value, args))
         return digest
 
@@ -320,8 +320,9 @@ class _GraphHasher(_BaseHasher):
             return value.fget, value.fset, value.fdel
         if is_library_lock(type(value)):
             return None
-        if (get_package_name(type(value)), type(value).__name__) in _XARRAY_CLASS_NAMES:
-            return self._list_xarray_components(value)
+        components = get_adapter(type(value).__module__).ordered_components
+        if list_components := components.get(type(value).__name__):
+            return list_components(value, self.hash_value)
         try:
             return type(value), self._reduce_object(value)
         except Exception as error:
@@ -331,16 +332,6 @@ class _GraphHasher(_BaseHasher):
                 f"a {type(value).__qualname__} cannot be compared for an idempotency_key "
                 f"({error}); create it inside the task, or submit without a key"
             ) from None
-
-    def _list_xarray_components(self, value: Any) -> object:
-        """xarray fills the dicts of dimensions, coordinates and indexes in hash order."""
-        mappings = value.coords.variables, value.xindexes
-        digests = [sorted(map(self.hash_value, mapping.items())) for mapping in mappings]
-        if type(value).__name__ == "DataArray":
-            return value.name, value.variable, digests
-        variables = [(name, value.variables[name]) for name in value.data_vars]
-        # The properties would replace None, and so change the fingerprint of 0.4.0.
-        return variables, value._attrs or {}, value._encoding or {}, digests
 
     def _resolve_links(self, node: Node[Any]) -> tuple[Any, ...]:
         """An argument has only an index for an object that the function's state holds too."""

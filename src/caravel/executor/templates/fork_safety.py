@@ -5,9 +5,9 @@ import contextlib
 import fcntl
 import os
 import stat
-import sys
 
 from caravel.executor.process_status import has_child_processes
+from caravel.serialization.adapters.registry import list_active_adapters
 
 # jemalloc(3), "background_thread": the thread is disabled in a fork. Its fork handlers take its
 # locks. PyArrow, and so pandas, starts it. journal/executor-templates.md has the other libraries.
@@ -26,7 +26,7 @@ class ForkSafetyCheck:
     def __init__(self) -> None:
         self._descriptors = set(filter(_is_open, os.listdir("/proc/self/fd")))
         self._had_children = has_child_processes()  # A spawner's executors.
-        self._had_numexpr = "numexpr" in sys.modules
+        self._initial_adapters = list_active_adapters()
 
     def is_fork_safe(self) -> bool:
         descriptors = filter(_is_open, set(os.listdir("/proc/self/fd")) - self._descriptors)
@@ -48,10 +48,9 @@ class ForkSafetyCheck:
             with contextlib.suppress(OSError), open(f"/proc/self/task/{thread_id}/comm") as file:
                 counts[file.read().strip()] += 1
         safe_count = 1 + counts[_SAFE_THREAD_NAME]
-        # NumExpr starts a new pool when the process ID changes. One thread needs no pool.
-        numexpr = None if self._had_numexpr else sys.modules.get("numexpr")
-        if numexpr is not None and numexpr.get_num_threads() > 1:
-            safe_count += numexpr.get_num_threads()
+        for adapter in list_active_adapters():
+            if adapter not in self._initial_adapters:
+                safe_count += adapter.count_fork_safe_threads()
         return counts.total() > safe_count
 
 

@@ -5,14 +5,8 @@ import os
 import sys
 from collections.abc import Iterator, Set
 
-# Native code calls `getenv`, which cannot be observed. These are read when a library is loaded.
-_NATIVE_PREFIXES = tuple(
-    b"""ARROW_ BLIS_ BLOSC_ CUDA_ ECCODES_ GDAL_DRIVER_PATH GDAL_SKIP GOMP_ GOTO GRPC_ HDF5_ JE_
-    KMP_ MALLOC_CONF MIMALLOC_ MKL_ NCRCENV_ NETCDF_ NPY_ OGR_SKIP OMP_ OPENBLAS_ OPENCV_ OPENSSL_
-    PROJ_ PYTORCH_ RAYON_ TF_ XLA_""".split()
-)
-# These search the environment only for names that start with the name of a package.
-_PREFIX_SEARCH_PACKAGES = frozenset({"dask", "donfig", "fsspec", "numba"})
+from caravel.serialization.adapters.variables import NATIVE_PREFIXES, PREFIX_SEARCH_PACKAGES
+
 _ACCESSOR_MODULES = frozenset({"os", "collections.abc", "_collections_abc", "copy", __name__})
 
 
@@ -21,7 +15,7 @@ def is_import_variable(name: bytes, read_names: Set[bytes] | None, module_names:
     return (
         read_names is None
         or name in read_names
-        or name.startswith(_NATIVE_PREFIXES)
+        or name.startswith(NATIVE_PREFIXES)
         or (
             (prefix := os.fsdecode(name).partition("_")[0].lower()) in module_names
             and prefix not in sys.stdlib_module_names
@@ -52,7 +46,7 @@ class VariableRecorder:
         def record_iteration(environ: os._Environ[str]) -> Iterator[str]:
             package_name = _find_calling_package()
             # The standard library copies the environment only for child processes.
-            if package_name not in _PREFIX_SEARCH_PACKAGES | sys.stdlib_module_names:
+            if package_name not in PREFIX_SEARCH_PACKAGES | sys.stdlib_module_names:
                 self._has_read_all = True
             return iter([listed_names.setdefault(name, name) for name in iterate_names(environ)])
 

@@ -11,11 +11,11 @@ import time
 from collections.abc import Callable, Coroutine, Hashable, Iterator
 from typing import Any
 
-from caravel.executor.process_setup import build_library_variables
 from caravel.executor.templates.handles import TemplateHandle, TemplateImportError
 from caravel.executor.templates.import_variables import is_import_variable
 from caravel.protocol import limits
 from caravel.protocol.template_messages import SpawnerAddress, SpawnerRequest, Variables
+from caravel.serialization.adapters.variables import build_library_variables
 
 # A request needs its template for at most this long after it last selected it.
 _MIN_LIFETIME_S = 2.0

@@ -55,4 +55,5 @@ ADAPTER = LibraryAdapter(
     option_prefixes=("dask.config.", "dask.base.named_schedulers"),
     prepare_function=_register_dask_tokens,
     listed_calls=r"config\.\w+|array\.ma\.set_fill_value",
+    has_stateless_locks=True,
 )

@@ -1,13 +1,22 @@
 """fsspec: file systems and their credentials, files in memory, and unfinished uploads."""
 
+import functools
+import gc
 import importlib
 import pickle
 import sys
+import weakref
 from typing import Any
 
 from caravel.protocol.errors import GraphError
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess, Setting
+from caravel.serialization.adapters.interface import (
+    LibraryAdapter,
+    OptionAccess,
+    Setting,
+    WriterType,
+    is_writing,
+)
 from caravel.serialization.context.observed_environ import get_process_variables
 from caravel.serialization.context.option_credentials import (
     CREDENTIAL_NAME,
@@ -133,6 +142,36 @@ def _write_memory_files(files: dict[str, bytes]) -> None:
         file_system.pipe(files)
 
 
+class _RemoteWriters:
+    """The files of fsspec's network file systems, which upload their buffer in `close`."""
+
+    def __init__(self) -> None:
+        self._files: weakref.WeakValueDictionary[int, Any] | None = None  # By `id`.
+
+    def has_open_file(self) -> bool:
+        if self._files is None:
+            if not (cls := getattr(sys.modules.get("fsspec.spec"), "AbstractBufferedFile", None)):
+                return False
+            self._files = _track_instances(cls)
+        return any(map(is_writing, list(self._files.values())))
+
+
+def _track_instances(cls: Any) -> weakref.WeakValueDictionary[int, Any]:
+    """A scan of the heap after each task would be too slow."""
+    files = weakref.WeakValueDictionary(
+        {id(item): item for item in gc.get_objects() if cls in type(item).__mro__}
+    )
+    initialize = cls.__init__
+
+    @functools.wraps(initialize)
+    def record_file(file: Any, *args: Any, **kwargs: Any) -> None:
+        initialize(file, *args, **kwargs)
+        files[id(file)] = file
+
+    cls.__init__ = record_file
+    return files
+
+
 ADAPTER = LibraryAdapter(
     reducers={
         "MemoryFileSystem": _reduce_memory_file_system,
@@ -153,6 +192,13 @@ ADAPTER = LibraryAdapter(
     registries={"register_implementation": [f"fsspec.registry:_registry.{ANY_ITEM}"]},
     settings={"memory_files": Setting(_read_memory_files, _write_memory_files)},
     listed_calls=r"(registry\.)?register_implementation|config\.\w+(\.\w+)?",
+    writer_types=[
+        WriterType("upload", "fsspec.spec", "AbstractBufferedFile", lambda file: file.writable()),
+        WriterType(
+            "upload", "fsspec.implementations.cached", "LocalTempFile", lambda file: not file.closed
+        ),
+    ],
+    has_open_upload=_RemoteWriters().has_open_file,
 )
 
 keep_stored_names(__name__)

@@ -1,12 +1,14 @@
 """GeoPandas: the precision grids of a column, and added attributes."""
 
 import sys
+from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.interface import AllowedGlobals, LibraryAdapter
 from caravel.serialization.adapters.pandas import reduce_data_frame, reduce_data_frame_0_4
 from caravel.serialization.adapters.shapely import assign_grid, is_on_grid
+from caravel.serialization.restricted.placeholders import refuse_value, require_plain_names
 
 
 def _reduce_geometry_column(column: Any) -> Any:
@@ -27,6 +29,13 @@ def set_column_state(column: Any, state: tuple[Any, Any, Any]) -> None:
     column._data[indices] = assign_grid(column._data[indices], grid_sizes)
 
 
+def _guard_column_state(function: Callable[..., None], column: Any, state: Any) -> None:
+    if type(column).__name__ != "GeometryArray":
+        refuse_value(f"a change of an existing {type(column).__name__}")
+    require_plain_names(state[0])
+    function(column, state)
+
+
 ADAPTER = LibraryAdapter(
     reducers={"GeometryArray": _reduce_geometry_column},
     stable_reducers={"geopandas.base:GeoPandasBase": reduce_data_frame},
@@ -34,6 +43,10 @@ ADAPTER = LibraryAdapter(
     stable_classes=["GeoDataFrame", "GeoSeries", "GeometryArray", "GeometryDtype"],
     is_geospatial=True,
     disposable_caches=["_sindex"],
+    allowed_globals=AllowedGlobals(
+        data_names="GeoDataFrame GeoSeries GeometryArray GeometryDtype",
+        guards={"caravel.set_column_state": _guard_column_state},
+    ),
 )
 
 keep_stored_names(__name__)

@@ -1,9 +1,13 @@
 """The interface between the core and the adapter of a library."""
 
+import contextlib
+import operator
 import weakref
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Sized
 from contextlib import AbstractContextManager
 from typing import Any, Literal, NamedTuple, Protocol
+
+from caravel.serialization.resource_types.base import ResourceType
 
 Reducer = Callable[[Any], Any]
 """Returns what `__reduce__` would, or `NotImplemented` to leave the object to the next rule."""
@@ -19,6 +23,7 @@ Trait = Literal[
     "storage",
     "raw_storage",  # The one object that stands for the memory of tensors.
     "generator",  # A random generator.
+    "stateful",  # A copy would lack its connection, and a new one would lack its data.
 ]
 
 ValuePath = tuple[str, tuple[str, ...]]
@@ -112,6 +117,50 @@ class Setting(NamedTuple):
     write: Callable[[Any], None]
 
 
+class WriterType(NamedTuple):
+    """A file object that holds data in memory. An executor writes that out after each task."""
+
+    # "flush" keeps it open. Its file is unreadable until "close", or absent until "upload".
+    step: Literal["flush", "close", "upload"]
+    module_name: str
+    class_name: str
+    is_writing: Callable[[Any], object]
+    write_out: Callable[[Any], object] = operator.methodcaller("close")
+
+
+def is_writing(writer: Any) -> bool:
+    with contextlib.suppress(Exception):  # It is not initialized.
+        return not writer.closed and bool(writer.writable())
+    return False
+
+
+class AllowedGlobals(NamedTuple):
+    """What another user's pickle may name. Names are separated by spaces.
+
+    A stored function of the adapter itself has the prefix "caravel.".
+    """
+
+    data_names: str = ""  # Each only builds data, whatever data it is called with.
+    base_names: str = ""  # So do the subclasses of these inside the package.
+    constant_type_name: str = ""  # Each global of this type is data.
+    module_names: str = ""  # A pickle may import these, besides the package.
+    # Each is called with the global, and then with the pickle's arguments.
+    guards: Mapping[str, Callable[..., Any]] = {}
+    placeholder_guards: Mapping[str, Callable[..., Any]] = {}  # They accept placeholders.
+    # By class name, builds an instance from the class and its state, without its constructor.
+    builders: Mapping[str, Callable[[Any, Any], Any]] = {}
+    has_dict_subclasses: bool = False  # Whether some of `base_names` pickle as a dict.
+    handle_name: str = ""  # The attribute with a handle of the owner's file. It is removed.
+    refusal_reasons: Mapping[str, str] = {}  # By module, why a value with its classes is refused.
+
+
+class FieldAccess(NamedTuple):
+    """For a class whose framework derives fields from the globals of its module."""
+
+    read_settings: Callable[[Any], dict[str, Any]]  # Takes the class. The keys are field names.
+    write_settings: Callable[[Any, dict[str, Any]], None]
+
+
 class LibraryAdapter(NamedTuple):
     """A class name is that of a class of the library. Only "base names" cover subclasses too."""
 
@@ -180,3 +229,24 @@ class LibraryAdapter(NamedTuple):
     # of them open while the referenced object exists.
     list_open_objects: Callable[[], Iterable[object]] = list
     keep_open: Callable[[set[object], weakref.ref[Any]], None] = lambda objects, reference: None
+
+    # Connections, open files and threads.
+    # By "package.Class". Stored pickles have these keys.
+    resource_types: Mapping[str, ResourceType] = {}
+    # It generates a subclass for each service in these modules. Others may have their own state.
+    generating_modules: tuple[str, ...] = ()
+    writer_types: Sequence[WriterType] = ()  # A type precedes those that it can wrap.
+    has_open_upload: Callable[[], bool] | None = None  # Such a writer has no descriptor.
+    # Takes the descriptors without a Python stream, and returns the number of closed writers.
+    write_out_descriptors: Callable[[set[int]], int] = lambda _: 0
+    count_fork_safe_threads: Callable[[], int] = int  # Those that it starts again after a fork.
+
+    # The user's classes, the identity of calls, and other users' values.
+    fields: FieldAccess | None = None
+    is_lazy_attribute: Callable[[str], bool] = lambda _: False  # It adds its objects to a class.
+    has_stateless_locks: bool = False  # Its locks have no state but a random token.
+    # By class name, the number of items at the start of its state that identify an instance.
+    identifying_lengths: Mapping[str, int] = {}
+    # By class name, takes an instance and a hash function, and returns its parts in a fixed order.
+    ordered_components: Mapping[str, Callable[[Any, Callable[[Any], bytes]], object]] = {}
+    allowed_globals: AllowedGlobals | None = None

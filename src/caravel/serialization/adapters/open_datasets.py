@@ -13,7 +13,12 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from caravel.serialization.resource_types.file_identity import FileIdentity, read_identity
+from caravel.serialization.resource_types.base import ResourceStateError
+from caravel.serialization.resource_types.file_identity import (
+    FileIdentity,
+    describe_missing_file,
+    read_identity,
+)
 
 # Listing the files of a remote dataset sends requests. HDF5 has "://" after the file's name.
 _URL_PATTERN = re.compile(r"/vsi|(^|[:\"])[a-z0-9+]+://")
@@ -167,3 +172,9 @@ def _is_equal(first: Any, second: Any) -> bool:
     if first.dtype.hasobject:
         return repr(first.tolist()) == repr(second.tolist())
     return bool(first.dtype == second.dtype and first.tobytes() == second.tobytes())
+
+
+def require_dataset_file(dataset: Any, name: str, open_copy: Callable[[str], Any]) -> DatasetFile:
+    if (file := find_dataset_file(dataset, name, open_copy)) is None:
+        raise ResourceStateError(describe_missing_file(name))
+    return file

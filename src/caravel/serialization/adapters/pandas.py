@@ -6,7 +6,7 @@ import warnings
 from collections.abc import Iterator
 from typing import Any
 
-from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
+from caravel.serialization.adapters.interface import AllowedGlobals, LibraryAdapter, OptionAccess
 from caravel.serialization.adapters.pandas_blocks import FRAME_ACCESS
 from caravel.serialization.context.option_helpers import Options, select_changes
 from caravel.serialization.pickling.optional_attributes import is_picklable
@@ -143,5 +143,16 @@ ADAPTER = LibraryAdapter(
     listed_calls=(
         r"(re)?set_option|option_context|set_eng_float_format|.*register_\w+_accessor"
         r"|describe_option|plotting\.\w+"
+    ),
+    allowed_globals=AllowedGlobals(
+        data_names=(
+            "BlockIndex BlockManager BlockPlacement DataFrame IntIndex Interval Period Series "
+            "SingleBlockManager Timedelta Timestamp __nat_unpickle __pyx_unpickle_IntervalMixin "
+            "__pyx_unpickle_NDArrayBacked _nat_unpickle _new_DatetimeIndex _new_Index "
+            "_new_IntervalIndex _new_TimedeltaIndex _timedelta_unpickle _unpickle_block "
+            "_unpickle_timestamp"
+        ),
+        base_names="BaseOffset ExtensionArray ExtensionDtype Index",
+        constant_type_name="NAType",
     ),
 )

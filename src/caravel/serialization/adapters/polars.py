@@ -5,7 +5,7 @@ import operator
 import os
 from typing import Any
 
-from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
+from caravel.serialization.adapters.interface import AllowedGlobals, LibraryAdapter, OptionAccess
 
 _POLARS_DEFAULTS = None, "", ".", "mixed", False
 
@@ -34,4 +34,5 @@ ADAPTER = LibraryAdapter(
     },
     accessor_classes=[f"polars:{name}" for name in ("DataFrame", "Expr", "LazyFrame", "Series")],
     listed_calls=r"Config(\.\w+)?|api\.register_\w+_namespace|enable_string_cache",
+    allowed_globals=AllowedGlobals(data_names="DataFrame Series"),
 )

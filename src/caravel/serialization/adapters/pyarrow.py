@@ -2,10 +2,17 @@
 
 import importlib
 import sys
+from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.adapters.interface import BufferKey, LibraryAdapter
+from caravel.serialization.adapters.interface import (
+    AllowedGlobals,
+    BufferKey,
+    LibraryAdapter,
+    WriterType,
+)
+from caravel.serialization.adapters.pyarrow_writers import ArrowWriters
 
 _BUFFER_CLASS_NAMES = frozenset({"Array", "Buffer", "ChunkedArray", "RecordBatch", "Table"})
 
@@ -65,6 +72,11 @@ def _describe_buffer(value: Any) -> BufferKey | None:
     return (build_arrow_buffer, value.address, value.size) if is_buffer else None
 
 
+def _restore_arrow_array(function: Callable[..., Any], data: Any) -> Any:
+    (array := function(data)).validate(full=True)
+    return array
+
+
 ADAPTER = LibraryAdapter(
     stable_reducers={"pyarrow.lib:Array": _reduce_arrow_array},
     stable_reducers_0_4={"pyarrow.lib:Array": _reduce_arrow_array},
@@ -80,6 +92,19 @@ ADAPTER = LibraryAdapter(
     list_buffers=_list_buffers,
     describe_buffer=_describe_buffer,
     listed_calls=r"set_(cpu|io_thread)_count",
+    writer_types=[
+        WriterType("close", "pyarrow.parquet", "ParquetWriter", lambda writer: writer.is_open),
+        WriterType("close", "pyarrow.orc", "ORCWriter", lambda writer: writer.is_open),
+    ],
+    write_out_descriptors=ArrowWriters().write_out,
+    allowed_globals=AllowedGlobals(
+        data_names=(
+            "_reconstruct_record_batch _reconstruct_table binary chunked_array decimal128 "
+            "decimal256 dictionary duration field large_list list_ map_ py_buffer scalar schema "
+            "struct time32 time64 timestamp type_for_alias caravel.build_arrow_buffer"
+        ),
+        guards={"_restore_array": _restore_arrow_array},
+    ),
 )
 
 keep_stored_names(__name__)

@@ -2,7 +2,7 @@
 
 import sys
 
-from caravel.serialization.adapters.interface import LibraryAdapter, Setting
+from caravel.serialization.adapters.interface import AllowedGlobals, LibraryAdapter, Setting
 
 
 def _is_network_enabled() -> object:
@@ -21,4 +21,5 @@ ADAPTER = LibraryAdapter(
     traits={"constant": ["CRS", "Transformer"], "annotated": ["CRS", "Transformer"]},
     settings={"is_proj_network_enabled": Setting(_is_network_enabled, _set_network_enabled)},
     listed_calls=r"network\.set_network_enabled",
+    allowed_globals=AllowedGlobals(data_names="CRS"),
 )

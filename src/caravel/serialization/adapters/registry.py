@@ -16,17 +16,26 @@ from caravel.serialization.adapters.interface import (
 
 # Each has an adapter module with its name in lowercase.
 _PACKAGE_NAMES = (
-    *("affine", "boto3", "dask", "fsspec", "geopandas", "jax", "joblib", "loguru", "matplotlib"),
-    *("numba", "numcodecs", "omegaconf", "opt_einsum", "osgeo", "pandas", "PIL", "polars"),
-    *("pyarrow", "pydantic_settings", "pyparsing", "pyproj", "rasterio", "rich", "rioxarray"),
-    *("scipy", "seaborn", "shapely", "sklearn", "statsmodels", "structlog", "threadpoolctl"),
-    *("torch", "tqdm", "wrapt", "xarray", "yaml", "zarr"),
+    *("affine", "boto3", "cftime", "dask", "dateutil", "duckdb", "fsspec", "geopandas", "h5py"),
+    *("httpx", "jax", "joblib", "loguru", "matplotlib", "netCDF4", "numba", "numcodecs"),
+    *("numexpr", "omegaconf", "opt_einsum", "osgeo", "pandas", "PIL", "polars", "psycopg"),
+    *("pyarrow", "pydantic", "pydantic_settings", "pyparsing", "pyproj", "pytz", "rasterio"),
+    *("rich", "rioxarray", "scipy", "seaborn", "shapely", "sklearn", "sqlalchemy", "sqlite3"),
+    *("statsmodels", "structlog", "tables", "threadpoolctl", "torch", "tqdm", "urllib3", "wrapt"),
+    *("xarray", "yaml", "zarr"),
 )
 # Packages that are parts or versions of another.
-_ALIASES = {"_wrappers": "wrapt", "jaxlib": "jax", "pylab": "matplotlib"}
+ALIASES = {
+    "_wrappers": "wrapt",
+    "_duckdb": "duckdb",
+    "botocore": "boto3",
+    "distributed": "dask",
+    "jaxlib": "jax",
+    "psycopg2": "psycopg",
+    "pylab": "matplotlib",
+}
 ADAPTER_MODULES = {
-    name: f"{__package__}.{_ALIASES.get(name, name).lower()}"
-    for name in (*_PACKAGE_NAMES, *_ALIASES)
+    name: f"{__package__}.{ALIASES.get(name, name).lower()}" for name in (*_PACKAGE_NAMES, *ALIASES)
 }
 """By top-level package, the module that defines its `ADAPTER`."""
 # These are needed before an adapter is imported. Their order is part of stored bytes.
@@ -56,6 +65,12 @@ def get_adapter(module_name: object) -> LibraryAdapter:
     if package_name not in _adapters:
         _adapters[package_name] = importlib.import_module(ADAPTER_MODULES[package_name]).ADAPTER
     return _adapters[package_name]
+
+
+def get_defining_adapter(module_name: str) -> LibraryAdapter:
+    """Return the adapter that `module_name` belongs to, as `adapters.torch_tensors` does."""
+    package_name, _, name = module_name.rpartition(".")
+    return get_adapter(name.partition("_")[0]) if package_name == __package__ else NO_ADAPTER
 
 
 def list_active_adapters() -> list[LibraryAdapter]:

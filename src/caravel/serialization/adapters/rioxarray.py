@@ -5,7 +5,7 @@ import pickle
 from typing import Any
 
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.interface import AllowedGlobals, LibraryAdapter
 from caravel.serialization.adapters.xarray import (
     FILE_MANAGER_NAMES,
     get_open_dataset,
@@ -73,6 +73,8 @@ ADAPTER = LibraryAdapter(
     reducers_0_4={"URIManager": reduce_file_manager_0_4},
     stable_classes=["RasterArray", "RasterDataset"],
     is_geospatial=True,
+    has_stateless_locks=True,
+    allowed_globals=AllowedGlobals(data_names="RasterArray RasterDataset", handle_name="_manager"),
 )
 
 keep_stored_names(__name__)

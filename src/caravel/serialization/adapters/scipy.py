@@ -3,7 +3,7 @@
 import operator
 from typing import Any
 
-from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
+from caravel.serialization.adapters.interface import AllowedGlobals, LibraryAdapter, OptionAccess
 from caravel.serialization.context.option_helpers import Options
 from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
 
@@ -45,4 +45,7 @@ ADAPTER = LibraryAdapter(
             _export_special_errors,
         )
     },
+    allowed_globals=AllowedGlobals(
+        base_names="_spbase spmatrix", module_names="scipy.sparse", has_dict_subclasses=True
+    ),
 )

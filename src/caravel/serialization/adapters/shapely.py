@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.interface import AllowedGlobals, LibraryAdapter
 
 _GEOMETRY_CLASS_NAMES = (
     *("Point", "LineString", "LinearRing", "Polygon"),
@@ -45,6 +45,9 @@ ADAPTER = LibraryAdapter(
     stable_classes=True,
     traits={"constant": ["Geometry"], "value": ["Geometry"]},
     listed_calls=r"set_\w+",
+    allowed_globals=AllowedGlobals(
+        data_names="_unpickle_linearring from_wkb set_precision caravel.load_geometry"
+    ),
 )
 
 keep_stored_names(__name__)

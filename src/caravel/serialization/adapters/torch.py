@@ -5,7 +5,8 @@ import struct
 from collections.abc import Callable
 from typing import Any
 
-from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
+from caravel.serialization.adapters.interface import AllowedGlobals, LibraryAdapter, OptionAccess
+from caravel.serialization.adapters.torch_guards import build_sparse_tensor, set_gradient
 from caravel.serialization.adapters.torch_options import (
     read_torch_options,
     suspend_inference_mode,
@@ -78,4 +79,16 @@ ADAPTER = LibraryAdapter(
     generators=_GeneratorAccess(),
     suspend_modes=suspend_inference_mode,
     listed_calls=r"set_(default_dtype|grad_enabled)|enable_grad|set_num_(interop_)?threads",
+    allowed_globals=AllowedGlobals(
+        data_names=(
+            "Size _get_layout _rebuild_parameter _rebuild_tensor_v2 _rebuild_tensor_v3 "
+            "caravel.build_tensor_storage caravel.load_storage caravel.refuse_gradient "
+            "caravel.wrap_storage"
+        ),
+        constant_type_name="dtype",
+        guards={
+            "caravel.set_autograd_state": set_gradient,
+            "_rebuild_sparse_tensor": build_sparse_tensor,
+        },
+    ),
 )

@@ -5,10 +5,11 @@ import pickle
 import pkgutil
 import sys
 import warnings
+from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
+from caravel.serialization.adapters.interface import AllowedGlobals, LibraryAdapter, OptionAccess
 from caravel.serialization.adapters.open_datasets import (
     find_dataset_file,
     has_local_file,
@@ -24,6 +25,10 @@ _GLOBAL_LOCK_NAMES = (
     ("rioxarray._io", "RASTERIO_LOCK"),
     ("xarray.backends.locks", "HDF5_LOCK"),
     ("xarray.backends.locks", "NETCDFC_LOCK"),
+)
+_LAZY_DATA_REASON = (
+    "it has an xarray variable whose data is still in the owner's file; the owner can call load() "
+    "on each variable"
 )
 
 
@@ -161,6 +166,17 @@ def _has_default_options(xarray: Any, options: object) -> bool:
     return bool(options == namespace["OPTIONS"])
 
 
+def _list_components(value: Any, hash_value: Callable[[Any], bytes]) -> object:
+    """xarray fills the dicts of dimensions, coordinates and indexes in hash order."""
+    mappings = value.coords.variables, value.xindexes
+    digests = [sorted(map(hash_value, mapping.items())) for mapping in mappings]
+    if type(value).__name__ == "DataArray":
+        return value.name, value.variable, digests
+    variables = [(name, value.variables[name]) for name in value.data_vars]
+    # The properties would replace None, and so change the fingerprint of 0.4.0.
+    return variables, value._attrs or {}, value._encoding or {}, digests
+
+
 ADAPTER = LibraryAdapter(
     reducers={
         "CachingFileManager": reduce_file_manager,
@@ -185,6 +201,19 @@ ADAPTER = LibraryAdapter(
     option_objects=["xarray.core.options:OPTIONS"],
     accessor_classes=["xarray:DataArray", "xarray:Dataset", "xarray:DataTree"],
     listed_calls=r"set_options|register_\w+_accessor",
+    has_stateless_locks=True,
+    identifying_lengths={"CachingFileManager": 5},  # The sixth item is a random ID.
+    ordered_components=dict.fromkeys(("DataArray", "Dataset"), _list_components),
+    allowed_globals=AllowedGlobals(
+        data_names=(
+            "DataArray DataTree Dataset Frozen IndexVariable MemoryCachedArray "
+            "NumpyIndexingAdapter PandasExtensionArray PandasIndex PandasIndexingAdapter "
+            "PandasMultiIndex PandasMultiIndexingAdapter Variable"
+        ),
+        base_names="CFTimeIndex",
+        handle_name="_close",
+        refusal_reasons={"xarray.core.indexing": _LAZY_DATA_REASON},
+    ),
 )
 
 keep_stored_names(__name__)

@@ -8,7 +8,8 @@ from typing import Any
 
 from caravel.protocol.errors import GraphError
 from caravel.protocol.stored_names import keep_stored_names
-from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
+from caravel.serialization.adapters.interface import AllowedGlobals, LibraryAdapter, OptionAccess
+from caravel.serialization.adapters.numcodecs import CODEC_NAMES
 from caravel.serialization.context.option_helpers import Options
 
 _is_accessible = os.access  # Before `WorkingDirectory` wraps it: an unused store is no error.
@@ -88,6 +89,13 @@ ADAPTER = LibraryAdapter(
     },
     option_objects=["zarr.core.config:config"],
     listed_calls=r"config\.\w+",
+    allowed_globals=AllowedGlobals(
+        data_names=(
+            f"{CODEC_NAMES} BloscCodec BytesCodec Crc32cCodec GzipCodec TransposeCodec "
+            "VLenBytesCodec VLenUTF8Codec ZstdCodec"
+        ),
+        module_names="zarr.codecs",
+    ),
 )
 
 keep_stored_names(__name__)

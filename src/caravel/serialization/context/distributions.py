@@ -21,16 +21,11 @@ from caravel.protocol.package_versions import (
     append_library_digest,
     format_package_versions,
 )
+from caravel.serialization.adapters.names import COMPUTATION_NAMES
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 
 _METADATA_DIRECTORY_NAME = re.compile(r"([\w.]+)-(\d[\w.!+]*)(?:-py[\d.]+)?\.(?:dist|egg)-info")
 _REQUIREMENT = re.compile(r"^Requires-Dist: ([\w.-]++)(?!.*\bextra\b)", re.M)
-# These determine the results of the packages that require them. Other indirect dependencies, such
-# as certifi or packaging, differ between most machines without changing a result.
-_COMPUTATION_NAMES = frozenset(
-    {"numpy", "pandas", "pyarrow", "pyproj", "rasterio", "scikit-learn", "scipy", "shapely"}
-    | {"torch", "xarray"}
-)
 _NATIVE_FILE = re.compile(r"\.(so|pyd|dylib|dll)\b")
 _HASHED_ENTRY = re.compile(r"^(?![^,]*/tests/)([^,\n]+),sha256=([\w-]+)", re.M)
 _WHEEL_INSTALLERS = frozenset({"pip", "uv"})  # Conda and system packages are other builds.
@@ -73,7 +68,7 @@ def describe_used_versions(module_names: frozenset[str]) -> str:
 def _determines_results(name: str, requirement: _Distribution) -> bool:
     """A package from a directory or a repository changes without a release, as in-house ones do."""
     is_direct = os.path.exists(os.path.join(requirement.metadata_path, "direct_url.json"))
-    return name in _COMPUTATION_NAMES or (
+    return name in COMPUTATION_NAMES or (
         is_direct and name != "caravel-engine" and _is_installed_from_wheel(requirement)
     )
 

@@ -10,7 +10,6 @@ _SENT_CALLS = {
     "csv": r"register_dialect",
     "numpy": r"set_printoptions|printoptions|random\.set_state",
     "os": r"environ\.\w+",
-    "sqlite3": r"register_(adapter|converter)",
     "sys": r"set_int_max_str_digits",
 }
 # These change no result: they concern diagnostics, speed or only their arguments.

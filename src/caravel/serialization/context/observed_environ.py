@@ -5,13 +5,20 @@ import os
 from collections.abc import Iterator
 from typing import Any, Protocol
 
+from caravel.serialization.adapters.variables import READER_PACKAGES
 from caravel.serialization.context.user_code import is_called_by_user
 
 # Their functions read variables for the caller, as `os.getenv` and `Path.home` do.
-_ACCESSOR_PACKAGES = frozenset(
-    {"collections", "decouple", "environs", "getpass", "os", "pathlib", "posixpath", "string"}
-    | {"configparser", "copy", "omegaconf"}
-)
+_ACCESSOR_PACKAGES = READER_PACKAGES | {
+    "collections",
+    "configparser",
+    "copy",
+    "getpass",
+    "os",
+    "pathlib",
+    "posixpath",
+    "string",
+}
 
 
 class EnvironObserver(Protocol):

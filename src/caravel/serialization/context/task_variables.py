@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.adapters.variables import SLOT_NAME
 from caravel.serialization.context.observed_environ import (
     get_process_variable,
     get_process_variables,
@@ -22,9 +23,6 @@ from caravel.serialization.context.variable_copies import (
     convert_exec_environments,
     convert_subprocess_environments,
 )
-
-# These describe the slot that runs the task, so user code may read the worker's values.
-_SLOT_NAME = re.compile(r"\w+_NUM_THREADS|GDAL_CACHEMAX|CUDA_VISIBLE_DEVICES|CARAVEL_\w+")
 
 
 def _redirect_home_paths(home_directory: str) -> None:
@@ -78,7 +76,7 @@ class TaskVariables:
         if os.fsencode(name) in self._private_names:
             PrivateVariable(name).raise_error()
         # The client lacks it. Without a default, the direct call has no result to differ from.
-        return None if has_default and not _SLOT_NAME.fullmatch(name) else value
+        return None if has_default and not SLOT_NAME.fullmatch(name) else value
 
     def check_library_read(self, name: str) -> None:
         """The direct call would have found a value. A library's import may set it here as well."""

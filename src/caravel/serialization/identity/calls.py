@@ -17,6 +17,7 @@ from caravel.protocol.item_selections import (
     unpack_integers,
 )
 from caravel.protocol.limits import MAX_PACKED_LITERAL_SIZE
+from caravel.serialization.adapters.variables import TOOL_VARIABLE
 from caravel.serialization.arguments.decoder import INDIRECT_FORMAT, Location
 from caravel.serialization.arguments.previews import load_without_code
 from caravel.serialization.context.record import ClientContext
@@ -37,10 +38,6 @@ _PATH_ACCESS_NAMES = frozenset(
     | {"importlib.resources", "importlib_resources", "pkg_resources", "resources", "inspect"}
 )
 _SET_OR_CODE = re.compile(rb"[\x8f\x91]\x94|_create_code")  # Other pickles need no parsing.
-# Shells, tools and the imports of libraries set these.
-_TOOL_VARIABLE = re.compile(
-    rb"(GDAL|PROJ)_\w*(DATA|LIB|PATH|CA_BUNDLE)$|_$|KMP_|OLDPWD$|PYTEST_|PYTHON"
-)
 
 
 class HashedArguments(NamedTuple):
@@ -129,7 +126,7 @@ class CallHasher:
         if not _VARIABLE_ACCESS_NAMES.isdisjoint(names | argument_names):
             # It may compute the name of a variable that has been set since, and was not sent.
             variables = self._decode_environment(environment_id).context.private_variable_names
-            digest += ascii([x for x in variables or () if not _TOOL_VARIABLE.match(x)]).encode()
+            digest += ascii([x for x in variables or () if not TOOL_VARIABLE.match(x)]).encode()
         digest += ascii(
             self.list_module_paths(function_id, environment_id, argument_names)
         ).encode()

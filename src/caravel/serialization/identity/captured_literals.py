@@ -7,6 +7,7 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.identity.function_parts import (
     PickleNode,
     get_function_name,
@@ -17,13 +18,9 @@ from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.stored_function import decode_function
 from caravel.serialization.user_classes.classes import get_package_name, resolve_class
 
-# Their locks have no state but a random token.
-_LOCK_PACKAGE_NAMES = frozenset({"dask", "distributed", "rioxarray", "xarray"})
 # In the state that cloudpickle gives a library's closure.
 _OMITTED_KEYS = frozenset({"__annotations__", "__globals__", "_cloudpickle_submodules"})
 _CACHE_FUNCTION_NAMES = frozenset({"_create_cached_function", "create_filled_cache"})
-_FILE_MANAGER_NAMES = frozenset({"CachingFileManager"})
-_MANAGER_ID_INDEX = 5  # Of the random ID in its state. The items before it identify the file.
 
 
 def is_library_lock(cls: type) -> bool:
@@ -36,7 +33,7 @@ def is_local_name(qualified_name: object) -> bool:
 
 
 def _is_library_lock_name(module_name: str, name: str) -> bool:
-    return name.endswith("Lock") and module_name.partition(".")[0] in _LOCK_PACKAGE_NAMES
+    return name.endswith("Lock") and get_adapter(module_name).has_stateless_locks
 
 
 def hash_captured_literals(capture: FunctionCapture, hash_class: Callable[[type], bytes]) -> bytes:
@@ -85,8 +82,10 @@ def _select_content(
     module_name = str(node.children[0].children[0].value) if name else ""
     if _is_library_lock_name(module_name, name) or name == "FileIdentity":
         return name, []
-    if name in _FILE_MANAGER_NAMES and len(node.children) > 2:
-        return name, node.children[2].children[:_MANAGER_ID_INDEX]
+    if (length := get_adapter(module_name).identifying_lengths.get(name)) and len(
+        node.children
+    ) > 2:
+        return name, node.children[2].children[:length]
     if module_name.startswith("cloudpickle.") and name == "_make_function":
         return name, state
     if not module_name.startswith("caravel."):

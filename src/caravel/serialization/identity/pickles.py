@@ -12,6 +12,7 @@ import re
 import types
 from collections.abc import Iterable
 
+from caravel.serialization.adapters.names import remove_random_ids
 from caravel.serialization.pickling.columns import MARSHAL_VERSION
 from caravel.serialization.pickling.reducers import _create_code
 from caravel.serialization.restricted.loader import load_restricted_value
@@ -20,9 +21,6 @@ from caravel.serialization.values import split_value
 _CODE_PREFIX = re.compile(
     rb"\x02\x80.{1,64}?caravel\.serialization\.reducers.{1,8}_create_code", re.S
 )
-# A Numba function is a pickle inside the pickle, and has a random ID in each process.
-_NUMBA_PREFIX = re.compile(rb"\x80.{1,64}?numba\.", re.S)
-_NUMBA_ID = re.compile(rb"(?<=\x8c\x04uuid\x94\x8c\$)[0-9a-f-]{36}")
 _OMITTED_OPCODES = frozenset({"FRAME", "PROTO"})
 _CONSTANT_OPCODES = frozenset({"NONE", "NEWTRUE", "NEWFALSE"})
 _TUPLE_LENGTHS = {"TUPLE1": 1, "TUPLE2": 2, "TUPLE3": 3}
@@ -92,9 +90,7 @@ class PickleHasher:
             with contextlib.suppress(Exception):
                 code = load_restricted_value(data, (_create_code,))
                 return hashlib.sha256(self._encode_constant(code)).digest() + b"code"
-        if _NUMBA_PREFIX.match(data):
-            data = _NUMBA_ID.sub(b"", data)
-        return hashlib.sha256(data).digest()
+        return hashlib.sha256(remove_random_ids(data)).digest()
 
     def _encode_constant(self, value: object) -> bytes:
         content: object = value

@@ -176,5 +176,5 @@ def _has_shared_objects(value: object, split: SplitValue) -> bool:
         return False
     from caravel.serialization.memory.array_memory import AliasTable
 
-    pandas_objects = [item for pickler in split.picklers for item in pickler.pandas_objects]
-    return bool(AliasTable(arrays, pandas_objects, buffers=buffer_objects))
+    frame_objects = [item for pickler in split.picklers for item in pickler.frame_objects]
+    return bool(AliasTable(arrays, frame_objects, buffers=buffer_objects))

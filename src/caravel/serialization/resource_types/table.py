@@ -1,35 +1,30 @@
-"""Every type that a worker rebuilds, by package and class name. Stored pickles have these keys."""
+"""Finds the `ResourceType` of a class. Stored pickles have its name, as "package.Class"."""
 
 import functools
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.resource_types import clients, databases, files, sqlite
+from caravel.serialization.adapters.registry import get_adapter, has_trait
+from caravel.serialization.resource_types import files, pools
+from caravel.serialization.resource_types.base import ResourceType
 from caravel.serialization.user_classes.classes import get_package_name
 
-RESOURCE_TYPES = (
-    sqlite.RESOURCE_TYPES | databases.RESOURCE_TYPES | clients.RESOURCE_TYPES | files.RESOURCE_TYPES
-)
-# These packages generate a subclass for each service. Any other subclass may have its own state.
-_GENERATING_MODULE_PREFIXES = "botocore.client", "boto3.resources.factory"
-# A copy of one would pickle without its connection, and a new one would lack the client's data.
-_STATEFUL_TYPE_NAMES = frozenset(
-    {f"sqlalchemy.{name}" for name in ("Connection", "Engine", "Session", "scoped_session")}
-    | {"_duckdb.DuckDBPyConnection", "duckdb.DuckDBPyConnection", "sqlite3.Connection"}
-)
+_STANDARD_TYPES = files.RESOURCE_TYPES | pools.RESOURCE_TYPES
 
 
-def _get_type_name(cls: type) -> str:
-    return f"{get_package_name(cls)}.{cls.__name__}"
+def get_resource_type(type_name: str) -> ResourceType:
+    return _STANDARD_TYPES.get(type_name) or get_adapter(type_name).resource_types[type_name]
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def find_type_name(cls: type) -> str | None:
-    """Return the key of `cls` in `RESOURCE_TYPES`, if it has one."""
-    is_generated = str(cls.__module__).startswith(_GENERATING_MODULE_PREFIXES)
-    names = map(_get_type_name, cls.__mro__ if is_generated else (cls,))
-    return next(filter(RESOURCE_TYPES.__contains__, names), None)
+    """Return the argument of `get_resource_type`, if a worker can rebuild an instance of `cls`."""
+    is_generated = str(cls.__module__).startswith(get_adapter(cls.__module__).generating_modules)
+    for base in cls.__mro__ if is_generated else (cls,):
+        name = f"{get_package_name(base)}.{base.__name__}"
+        if name in _STANDARD_TYPES or name in get_adapter(name).resource_types:
+            return name
+    return None
 
 
-@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def is_stateful_type(cls: type) -> bool:
-    return not _STATEFUL_TYPE_NAMES.isdisjoint(map(_get_type_name, cls.__mro__))
+    return has_trait(cls, "stateful")

@@ -16,6 +16,14 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.stored_names import DEFINING_MODULES
+from caravel.serialization.adapters.interface import AllowedGlobals
+from caravel.serialization.adapters.registry import (
+    ALIASES,
+    NO_ADAPTER,
+    get_adapter,
+    get_defining_adapter,
+    list_base_adapters,
+)
 from caravel.serialization.pickling.columns import load_dict_items
 from caravel.serialization.pickling.instances import create_object, fill_object, set_raw_attributes
 from caravel.serialization.restricted.placeholders import (
@@ -23,6 +31,7 @@ from caravel.serialization.restricted.placeholders import (
     get_global_value,
     refuse_value,
     require_data,
+    require_plain_names,
 )
 from caravel.serialization.restricted.reader_classes import (
     find_imported_global,
@@ -30,11 +39,6 @@ from caravel.serialization.restricted.reader_classes import (
     guard_class,
 )
 
-# Of numcodecs, and their wrappers in Zarr 3. `Pickle` is omitted, since it decodes by unpickling.
-_CODEC_NAMES = (
-    "Adler32 AsType BZ2 Base64 BitRound Blosc CRC32 CRC32C Categorize Delta FixedScaleOffset "
-    "Fletcher32 GZip JenkinsLookup3 LZ4 LZMA PackBits Quantize Shuffle VLenBytes VLenUTF8 Zlib Zstd"
-)
 _DATA_NAMES = {
     "_io": "BytesIO StringIO",
     "array": "array _array_reconstructor",
@@ -49,66 +53,18 @@ _DATA_NAMES = {
     "pathlib": "Path PosixPath PurePosixPath PureWindowsPath",
     "time": "struct_time",
     "uuid": "UUID",
-    "caravel": "build_arrow_buffer build_masked_array build_memory_view build_read_only_view "
-    "build_record_array build_scalar build_tensor_storage load_dates load_datetimes load_dicts "
-    "load_geometry load_interleaved load_linked_column load_nan load_rows load_scalars "
-    "load_storage refuse_gradient wrap_storage TaskFailure",
-    "affine": "Affine",
-    "cftime": "_create_datetime",
-    "cloudpickle": "_make_dict_items _make_dict_keys _make_dict_values",
-    "dateutil": "_ttinfo relativedelta tzlocal tzoffset tzutc",
-    "geopandas": "GeoDataFrame GeoSeries GeometryArray GeometryDtype",
-    "numpy": "MaskedConstant _convert_to_stringdtype_kwargs",
-    "pandas": "BlockIndex BlockManager BlockPlacement DataFrame IntIndex Interval Period Series "
-    "SingleBlockManager Timedelta Timestamp __nat_unpickle __pyx_unpickle_IntervalMixin "
-    "__pyx_unpickle_NDArrayBacked _nat_unpickle _new_DatetimeIndex _new_Index _new_IntervalIndex "
-    "_new_TimedeltaIndex _timedelta_unpickle _unpickle_block _unpickle_timestamp",
-    "PIL": "IFDRational Image iTXt",
-    "polars": "DataFrame Series",
-    "pyarrow": "_reconstruct_record_batch _reconstruct_table binary chunked_array decimal128 "
-    "decimal256 dictionary duration field large_list list_ map_ py_buffer scalar schema struct "
-    "time32 time64 timestamp type_for_alias",
-    "pyproj": "CRS",
-    "pytz": "FixedOffset _UTC _p",
-    "rasterio": "BoundingBox CRS Window",
-    "rioxarray": "RasterArray RasterDataset",
-    "scipy": "",
-    "shapely": "_unpickle_linearring from_wkb set_precision",
-    "torch": "Size _get_layout _rebuild_parameter _rebuild_tensor_v2 _rebuild_tensor_v3",
-    "xarray": "DataArray DataTree Dataset Frozen IndexVariable MemoryCachedArray "
-    "NumpyIndexingAdapter PandasExtensionArray PandasIndex PandasIndexingAdapter PandasMultiIndex "
-    "PandasMultiIndexingAdapter Variable",
-    # The `encoding` of a variable from a Zarr store has these.
-    "numcodecs": _CODEC_NAMES,
-    "zarr": f"{_CODEC_NAMES} BloscCodec BytesCodec Crc32cCodec GzipCodec TransposeCodec "
-    "VLenBytesCodec VLenUTF8Codec ZstdCodec",
-}
-# So do the subclasses of these, if they are in the package of the key.
-_DATA_BASE_NAMES = {
-    "builtins": "BaseException",
-    "caravel": "CaravelError",
-    "cftime": "datetime",
-    "numpy": "generic",
-    "pandas": "BaseOffset ExtensionArray ExtensionDtype Index",
-    "scipy": "_spbase spmatrix",
-    "xarray": "CFTimeIndex",
-}
-_CONSTANT_TYPE_NAMES = {"builtins": "ellipsis", "pandas": "NAType", "torch": "dtype"}
-_IMAGE_FORMATS = "Bmp", "Gif", "Jpeg", "Jpeg2K", "Mpo", "Png", "Ppm", "Tiff", "WebP"
-_IMAGE_CLASS_NAMES = {f"PIL.{name}ImageFile" for name in _IMAGE_FORMATS}
-# A pickle selects no module to import: some, such as a `__main__`, act at their import.
-_IMPORTED_NAMES = {
-    *_DATA_NAMES,
-    *(
-        "PIL.Image",
-        "dateutil.relativedelta",
-        "dateutil.tz",
-        "numpy.ma",
-        "numpy.rec",
-        "scipy.sparse",
+    "caravel": (
+        "build_masked_array build_memory_view build_read_only_view build_record_array "
+        "build_scalar load_dates load_datetimes load_dicts load_interleaved "
+        "load_linked_column load_nan load_rows load_scalars TaskFailure"
     ),
-    *(f"PIL.{name}ImagePlugin" for name in _IMAGE_FORMATS),
-    "zarr.codecs",
+    "cloudpickle": "_make_dict_items _make_dict_keys _make_dict_values",
+    "numpy": "MaskedConstant _convert_to_stringdtype_kwargs",
+}
+_FURTHER_NAMES = {
+    "builtins": AllowedGlobals(base_names="BaseException", constant_type_name="ellipsis"),
+    "caravel": AllowedGlobals(base_names="CaravelError"),
+    "numpy": AllowedGlobals(base_names="generic", module_names="numpy.ma numpy.rec"),
 }
 _MARSHAL_HEADER = struct.Struct("<cI")
 
@@ -203,26 +159,13 @@ def _create_constant(_function: object, _name: Any, _digest: Any, _flag: Any, cl
 def _reconstruct_object(function: Callable[..., Any], cls: Any, base: Any, state: Any) -> Any:
     require_data([state])
     cls = get_instance_class(cls)
-    if not (base is datetime.tzinfo or (base is dict and _has_data_base(cls, "scipy"))):
+    libraries = (adapter.allowed_globals for adapter, _ in list_base_adapters(cls))
+    is_dict = any(
+        item and item.has_dict_subclasses and _has_data_base(cls, item) for item in libraries
+    )
+    if not (base is datetime.tzinfo or (base is dict and is_dict)):
         refuse_value("copyreg._reconstructor")
     return function(cls, base, state)
-
-
-def _create_file_time_zone(cls: Callable[..., Any], file: Any, name: Any) -> Any:
-    return cls(None, name) if file is None else refuse_value("a time zone that opens a file")
-
-
-def _build_file_time_zone(function: Callable[..., Any], cls: Any, *arguments: Any) -> Any:
-    """dateutil 4 pickles a `tzfile` so."""
-    require_data(arguments)
-    is_valid = isinstance(cls, GuardedGlobal) and cls.name == "dateutil.tzfile"
-    return function(cls.value, *arguments) if is_valid else refuse_value("dateutil._unpickle")
-
-
-def _build_opened_image(cls: Any, state: Any) -> Any:
-    """Its constructor opens a file, and so does its `load` if it has the attribute `tile`."""
-    (image := cls.__new__(cls)).__setstate__(state)
-    return image
 
 
 def _build_exception(function: Callable[..., Any], cls: Any, *arguments: Any) -> Any:
@@ -231,38 +174,12 @@ def _build_exception(function: Callable[..., Any], cls: Any, *arguments: Any) ->
     return function(get_instance_class(cls), *arguments)
 
 
-def _set_column_state(function: Callable[..., None], column: Any, state: Any) -> None:
-    if type(column).__name__ != "GeometryArray":
-        refuse_value(f"a change of an existing {type(column).__name__}")
-    require_plain_names(state[0])
-    function(column, state)
-
-
-def _restore_arrow_array(function: Callable[..., Any], data: Any) -> Any:
-    (array := function(data)).validate(full=True)
-    return array
-
-
-def require_plain_names(attributes: Any) -> None:
-    """A special attribute could replace the class of an instance, or point NumPy to an address."""
-    if not isinstance(attributes, dict) and hasattr(type(attributes), "items"):
-        refuse_value(f"a {type(attributes).__name__} of attributes")  # Its source can still change.
-    for name in attributes if isinstance(attributes, dict) else ():
-        if isinstance(name, str) and name[:2] == name[-2:] == "__" and name != "__notes__":
-            refuse_value(f"the attribute {name}")
-
-
 def _import_numpy_guards() -> Any:
     return importlib.import_module("caravel.serialization.restricted.numpy_guards")
 
 
 def _guard_numpy_call(guard_name: str, *options: Any) -> Callable[..., Any]:
     return lambda *arguments: getattr(_import_numpy_guards(), guard_name)(*options, *arguments)
-
-
-def _guard_torch_call(guard_name: str) -> Callable[..., Any]:
-    module_name = "caravel.serialization.restricted.torch_guards"
-    return lambda *arguments: getattr(importlib.import_module(module_name), guard_name)(*arguments)
 
 
 # Each guard is called with the global, and then with the pickle's arguments.
@@ -280,17 +197,12 @@ _GUARDS: dict[str, Callable[..., Any]] = {
     "caravel.load_dict_items": lambda _, *arguments: load_dict_items(*arguments),
     "caravel.resolve_class": _resolve_class,
     "caravel.resolve_global_class": _resolve_class,
-    "caravel.set_autograd_state": _guard_torch_call("set_gradient"),
-    "caravel.set_column_state": _set_column_state,
     "caravel.set_raw_attributes": lambda _, *arguments: set_raw_attributes(*arguments),
     "cloudpickle._builtin_type": _get_builtin_type,
-    "dateutil.tzfile": _create_file_time_zone,
     "marshal.loads": _load_marshalled_strings,
     "numpy.dtype": _guard_numpy_call("start_dtype"),
     "numpy.scalar": _guard_numpy_call("build_from_buffer", 0),
     "operator.methodcaller": _create_method_caller,
-    "pyarrow._restore_array": _restore_arrow_array,
-    "torch._rebuild_sparse_tensor": _guard_torch_call("build_sparse_tensor"),
 }
 _PLACEHOLDER_GUARDS: dict[str, Callable[..., Any]] = {
     "builtins.getattr": _get_method,
@@ -300,12 +212,9 @@ _PLACEHOLDER_GUARDS: dict[str, Callable[..., Any]] = {
     "caravel.create_object": _create_object,
     "caravel.load_constant": _create_constant,
     "copyreg._reconstructor": _reconstruct_object,
-    "dateutil._unpickle": _build_file_time_zone,
     "numpy._mareconstruct": _guard_numpy_call("start_masked_array"),
     "numpy._reconstruct": _guard_numpy_call("start_array"),
 }
-_OWN_NAMES = {key.removeprefix("caravel.") for key in (*_GUARDS, *_PLACEHOLDER_GUARDS)}
-_OWN_NAMES.update(_DATA_NAMES["caravel"].split())
 # Only guards can use these.
 _ARGUMENT_CLASS_NAMES = {
     *("numpy.MaskedArray", "numpy.matrix", "numpy.ndarray", "numpy.recarray", "zoneinfo.ZoneInfo"),
@@ -319,31 +228,47 @@ SETTER_NAMES = {
 }
 
 
+def _find_allowed_globals(package_name: str) -> AllowedGlobals | None:
+    if package_name not in _DATA_NAMES:
+        return None if package_name in ALIASES else get_adapter(package_name).allowed_globals
+    allowed = _FURTHER_NAMES.get(package_name, AllowedGlobals())
+    return allowed._replace(data_names=_DATA_NAMES[package_name])
+
+
 def resolve_global(module_name: str, name: str) -> Any:
     """Return an allowed global, or its placeholder."""
     package_name = module_name.partition(".")[0]
-    for imported_name in _IMPORTED_NAMES:
-        if f"{module_name}.".startswith(f"{imported_name}."):
-            importlib.import_module(imported_name)
-    if name in _OWN_NAMES and (defining_name := DEFINING_MODULES.get(module_name, {}).get(name)):
+    key, defining_name = f"{package_name}.{name}", DEFINING_MODULES.get(module_name, {}).get(name)
+    # A pickle selects no module to import: some, such as a `__main__`, act at their import.
+    if allowed := _find_allowed_globals(package_name):
+        for imported_name in package_name, *allowed.module_names.split():
+            if f"{module_name}.".startswith(f"{imported_name}."):
+                importlib.import_module(imported_name)
+    entry_name, adapter = name, get_defining_adapter(defining_name or "")
+    if adapter is not NO_ADAPTER:
+        entry_name, allowed = key, adapter.allowed_globals
+    allowed = allowed or AllowedGlobals()
+    placeholder_guard = _PLACEHOLDER_GUARDS.get(key) or allowed.placeholder_guards.get(entry_name)
+    guard = _GUARDS.get(key) or allowed.guards.get(entry_name) or placeholder_guard
+    is_data = entry_name in allowed.data_names.split()
+    if defining_name and (guard or is_data):
         importlib.import_module(defining_name)
     value = find_imported_global(module_name, name)
-    if type(value).__name__ == _CONSTANT_TYPE_NAMES.get(package_name):
+    if allowed.constant_type_name and type(value).__name__ == allowed.constant_type_name:
         return value
     if callable(value) and str(value.__module__).partition(".")[0] == package_name:
-        key = f"{package_name}.{name}"
-        if guard := _GUARDS.get(key) or _PLACEHOLDER_GUARDS.get(key):
+        if guard:
             call = functools.partial(guard, value)
-            return GuardedGlobal(key, value, call, takes_placeholders=key in _PLACEHOLDER_GUARDS)
-        if key in _IMAGE_CLASS_NAMES:
-            return GuardedGlobal(key, value, build=functools.partial(_build_opened_image, value))
+            return GuardedGlobal(key, value, call, takes_placeholders=guard is placeholder_guard)
+        if build := allowed.builders.get(name):
+            return GuardedGlobal(key, value, build=functools.partial(build, value))
         if key in _ARGUMENT_CLASS_NAMES:
             return GuardedGlobal(key, value)
-        if name in _DATA_NAMES.get(package_name, "").split() or _has_data_base(value, package_name):
+        if is_data or _has_data_base(value, allowed):
             return value
     return guard_class(value) or refuse_value(f"{module_name}.{name}")
 
 
-def _has_data_base(value: object, package_name: str) -> bool:
-    base_names = _DATA_BASE_NAMES.get(package_name, "").split()
+def _has_data_base(value: object, allowed: AllowedGlobals) -> bool:
+    base_names = allowed.base_names.split()
     return isinstance(value, type) and any(base.__name__ in base_names for base in value.__mro__)

@@ -1,4 +1,4 @@
-"""Loads xarray values without the handles of the files that their data was loaded from.
+"""Loads datasets without the handles of the files that their data was loaded from.
 
 A handle has an opener and a path of the owner's choice. An ordinary load would create it, so a
 pickle that only this module accepts is not safe for an executor.
@@ -9,6 +9,8 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+from caravel.serialization.adapters.interface import AllowedGlobals
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.restricted.loader import (
     RestrictedUnpickler,
     build_handlers,
@@ -19,14 +21,15 @@ from caravel.serialization.restricted.placeholders import (
     RestrictedValueError,
     refuse_value,
 )
-from caravel.serialization.user_classes.classes import get_package_name
 
-# By package, the attribute that has a handle. It is None in a value that came from no file.
-_HANDLE_NAMES = {"xarray": "_close", "rioxarray": "_manager"}
-_LAZY_DATA_REASON = (
-    "it has an xarray variable whose data is still in the owner's file; the owner can call load() "
-    "on each variable"
-)
+
+def _get_allowed_globals(module_name: str) -> AllowedGlobals:
+    return get_adapter(module_name).allowed_globals or AllowedGlobals()
+
+
+def _get_handle_name(value: object) -> str:
+    """That attribute is None in a value that came from no file."""
+    return _get_allowed_globals(type(value).__module__).handle_name
 
 
 class _OmittedObject:
@@ -45,6 +48,7 @@ class _OmittingUnpickler(RestrictedUnpickler):
         super().__init__(*arguments)
         self._omitted_objects: list[weakref.ref[_OmittedObject]] = []
         self._holders: list[object] = []
+        self._library_reasons: list[str] = []  # They explain more than the name of a global.
 
     def _omit_object(self, reason: str, parts: Any = None) -> _OmittedObject:
         self._omitted_objects.append(weakref.ref(value := _OmittedObject(reason, parts)))
@@ -54,8 +58,9 @@ class _OmittingUnpickler(RestrictedUnpickler):
         try:
             return super().find_class(module_name, name)
         except RestrictedValueError as error:
-            is_lazy = module_name == "xarray.core.indexing"
-            return self._omit_object(_LAZY_DATA_REASON if is_lazy else str(error))
+            if reason := _get_allowed_globals(module_name).refusal_reasons.get(module_name):
+                self._library_reasons.append(reason)
+            return self._omit_object(reason or str(error))
 
     def call_function(self) -> None:
         self._call_or_omit(super().call_function)
@@ -85,7 +90,7 @@ class _OmittingUnpickler(RestrictedUnpickler):
 
     def _check_state(self, target: object, state: Any) -> None:
         super()._check_state(target, state)
-        if get_package_name(type(target)) in _HANDLE_NAMES:
+        if _get_handle_name(target):
             self._holders.append(target)
 
     def load(self) -> Any:
@@ -98,8 +103,8 @@ class _OmittingUnpickler(RestrictedUnpickler):
         if any(reference() for reference in self._omitted_objects):
             gc.collect()  # An array and its accessor refer to each other.
         if reasons := [item.reason for x in self._omitted_objects if (item := x())]:
-            is_lazy = _LAZY_DATA_REASON in reasons
-            raise _UnrelatedObjectError(_LAZY_DATA_REASON if is_lazy else reasons[0])
+            library_reasons = filter(reasons.__contains__, self._library_reasons)
+            raise _UnrelatedObjectError(next(library_reasons, reasons[0]))
         if removed_count != len(self._omitted_objects):
             refuse_value("an object that is no part of a file handle")
         return value
@@ -108,7 +113,7 @@ class _OmittingUnpickler(RestrictedUnpickler):
         """Return the number of omitted objects in them. This also breaks their reference cycles."""
         pending_values = []
         for holder in self._holders:
-            name = _HANDLE_NAMES[get_package_name(type(holder))]
+            name = _get_handle_name(holder)
             if type(handle := getattr(holder, name, None)) is _OmittedObject:
                 pending_values.append(handle)
                 object.__setattr__(holder, name, None)
@@ -119,7 +124,7 @@ class _OmittingUnpickler(RestrictedUnpickler):
                 if type(value) is _OmittedObject:
                     pending_values += vars(value).pop("parts")
                 elif isinstance(value, dict | list | set | tuple | GuardedTuple) or (
-                    get_package_name(type(value)) in _HANDLE_NAMES  # Such as a closure's array.
+                    _get_handle_name(value)  # Such as a closure's array.
                 ):
                     pending_values += gc.get_referents(value)
         return list(map(type, visited_values.values())).count(_OmittedObject)
@@ -129,7 +134,7 @@ _OmittingUnpickler.dispatch = build_handlers(_OmittingUnpickler)
 
 
 def load_without_file_handles(data: bytes | memoryview) -> Any:
-    """Like `load_restricted_value`, but an xarray value may have come from a file."""
+    """Like `load_restricted_value`, but a dataset may have come from a file."""
     try:
         return load_restricted_value(data)
     except RestrictedValueError as error:

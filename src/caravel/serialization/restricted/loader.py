@@ -17,7 +17,6 @@ from caravel.serialization.restricted.allowed_globals import (
     CONSTRUCTOR_NAMES,
     SETTER_NAMES,
     get_instance_class,
-    require_plain_names,
     resolve_global,
 )
 from caravel.serialization.restricted.placeholders import (
@@ -29,6 +28,7 @@ from caravel.serialization.restricted.placeholders import (
     get_global_value,
     refuse_value,
     require_data,
+    require_plain_names,
 )
 from caravel.serialization.values import deserialize_value, load_parts, split_value
 

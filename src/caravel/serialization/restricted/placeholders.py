@@ -68,3 +68,12 @@ def call_global(function: Any, *arguments: Any) -> Any:
 
 def get_global_value(item: Any) -> Any:
     return item.value if isinstance(item, GuardedGlobal) else item
+
+
+def require_plain_names(attributes: Any) -> None:
+    """A special attribute could replace the class of an instance, or point NumPy to an address."""
+    if not isinstance(attributes, dict) and hasattr(type(attributes), "items"):
+        refuse_value(f"a {type(attributes).__name__} of attributes")  # Its source can still change.
+    for name in attributes if isinstance(attributes, dict) else ():
+        if isinstance(name, str) and name[:2] == name[-2:] == "__" and name != "__notes__":
+            refuse_value(f"the attribute {name}")

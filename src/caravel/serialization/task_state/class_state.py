@@ -5,16 +5,16 @@ import collections
 import contextlib
 import enum
 import gc
-import itertools
 import operator
 import re
 import sys
 import types
-import typing
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.adapters.registry import get_adapter
+from caravel.serialization.adapters.interface import FieldAccess
+from caravel.serialization.adapters.names import DERIVED_ATTRIBUTE_PATTERN
+from caravel.serialization.adapters.registry import get_adapter, list_base_adapters
 from caravel.serialization.modules.locations import (
     USER_KINDS,
     ModuleKind,
@@ -43,9 +43,8 @@ from caravel.serialization.user_classes.classes import (
 
 _NATIVE_DESCRIPTOR_TYPES = types.MemberDescriptorType, types.GetSetDescriptorType
 _METHOD_PACKAGE_NAMES = frozenset({"builtins", "functools", "caravel", "abc"})
-_FIELD_SETTING_NAMES = "default", "alias", "validation_alias", "serialization_alias"
 _DERIVED_NAME = re.compile(
-    r"annotat|^__(attrs_attrs|attrs_props|dataclass_\w+|orig_\w+|\w*proto\w*|pydantic_\w+|slot\w*)__$"
+    rf"annotat|^__(dataclass_\w+|orig_\w+|\w*proto\w*|slot\w*)__$|{DERIVED_ATTRIBUTE_PATTERN}"
 )
 _CONSTRUCTOR_NAMES = "__init__", "__new__"
 
@@ -142,27 +141,19 @@ def collect_member_attributes(cls: type) -> dict[str, dict[str, Any]]:
 
 
 def collect_defaults(cls: type, attributes: dict[str, Any]) -> tuple[dict[str, Any], ...]:
-    """Return the defaults of generated constructors, and the settings of Pydantic fields."""
+    """Return the defaults of generated constructors, and the settings of a framework's fields."""
     constructors = {name: get_plain_function(vars(cls).get(name)) for name in _CONSTRUCTOR_NAMES}
     constructor_defaults = {
         name: (function.__defaults__, function.__kwdefaults__)
         for name, function in constructors.items()
         if function is not None and name not in attributes and not issubclass(cls, enum.Enum)
     }
-    fields = vars(cls).get("__pydantic_fields__", {}) if hasattr(cls, "model_rebuild") else {}
-    return constructor_defaults, {name: _read_field(field) for name, field in fields.items()}
+    access = _find_field_access(cls)
+    return constructor_defaults, access.read_settings(cls) if access else {}
 
 
-def _read_field(field: Any) -> dict[str, Any]:
-    """Return the settings of a Pydantic field that a module may compute from its globals."""
-    settings = {name: getattr(field, name) for name in _FIELD_SETTING_NAMES}
-    if typing.get_origin(field.annotation) is typing.Literal:
-        settings["annotation"] = field.annotation
-    return settings | {"metadata": list(filter(_is_constraint, field.metadata))}
-
-
-def _is_constraint(item: object) -> bool:
-    return type(item).__module__ == "annotated_types" and not hasattr(item, "func")
+def _find_field_access(cls: type) -> FieldAccess | None:
+    return next((adapter.fields for adapter, _ in list_base_adapters(cls) if adapter.fields), None)
 
 
 def ignore_state(value: object, state: object) -> None:
@@ -213,15 +204,8 @@ def _set_defaults(
         function = get_plain_function(vars(cls).get(name))
         if function and repr(defaults) != repr((function.__defaults__, function.__kwdefaults__)):
             function.__defaults__, function.__kwdefaults__ = defaults
-    for name, settings in field_defaults.items():
-        if repr(_read_field(field := cls.__pydantic_fields__[name])) != repr(settings):
-            metadata = [
-                *settings["metadata"],
-                *itertools.filterfalse(_is_constraint, field.metadata),
-            ]
-            for key, value in (settings | {"metadata": metadata}).items():
-                setattr(field, key, value)
-            cls.model_rebuild(force=True)
+    if field_defaults and (access := _find_field_access(cls)):
+        access.write_settings(cls, field_defaults)
 
 
 def get_plain_function(value: Any) -> types.FunctionType | None:

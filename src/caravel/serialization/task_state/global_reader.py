@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.adapters.names import UNPICKLING_FUNCTION
 from caravel.serialization.modules.code_paths import (
     ALL_ITEMS,
     ANY_ITEM,
@@ -78,9 +79,6 @@ _SYSTEM_NAME = re.compile(
     r"__(\w*annotat\w+|builtins?|cached|loader|name|package|path|spec|warningregistry)__"
     r"|@.*|_+|_i*\d*|_[iod]h|In|Out|exit|quit|get_ipython"
 )
-_UNPICKLING_FUNCTION = re.compile(
-    r"((_|cloud)?pickle|dill|joblib|torch)[\w.]*:loads?|hydra.*:instantiate"
-)
 
 
 def is_user_root(root: Root) -> bool:
@@ -91,7 +89,7 @@ def is_user_root(root: Root) -> bool:
 def _may_unpickle(code_paths: CodePaths) -> bool:
     """`_check_library_function` finds the functions that code reaches through a global."""
     return not code_paths.names.isdisjoint(("Unpickler", "allow_pickle", "read_pickle")) or any(
-        _UNPICKLING_FUNCTION.fullmatch(f"{module_name}:{name}")
+        UNPICKLING_FUNCTION.fullmatch(f"{module_name}:{name}")
         for module_name in code_paths.imported_names
         for name in code_paths.names
     )
@@ -330,7 +328,7 @@ class GlobalReader(ReferenceCollector):
 
     def _check_library_function(self, value: Any) -> None:
         is_function = type(value) in (types.FunctionType, types.BuiltinFunctionType)
-        if is_function and _UNPICKLING_FUNCTION.fullmatch(f"{value.__module__}:{value.__name__}"):
+        if is_function and UNPICKLING_FUNCTION.fullmatch(f"{value.__module__}:{value.__name__}"):
             self._add_user_classes()
 
     def _add_user_classes(self) -> None:

@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
+from caravel.serialization.adapters.generated_classes import normalize_schema_reference
 from caravel.serialization.adapters.interface import StorageReducer, TensorAccess
 from caravel.serialization.arguments.shared_objects import find_nan_paths
 from caravel.serialization.modules.setup_registry import setups
@@ -26,7 +27,6 @@ from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.sentinels import collect_nan_names
 from caravel.serialization.task_state.snapshot import StateSnapshot, get_instance_dict
 from caravel.serialization.task_state.state_reducers import Assignment, Call, find_state_reducer
-from caravel.serialization.user_classes.process_constants import normalize_schema_reference
 from caravel.serialization.values import deserialize_value, serialize_value
 
 _MIN_LENGTH = 1024

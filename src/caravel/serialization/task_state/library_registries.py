@@ -22,8 +22,6 @@ _REGISTRY_PATHS: dict[str, Sequence[str]] = {
     "addLevelName": [f"logging:{name}.{ANY_ITEM}" for name in ("_levelToName", "_nameToLevel")],
     "add_type": ["mimetypes:_db", "mimetypes:types_map", "mimetypes:inited"],
     "install_opener": ["urllib.request:_opener"],
-    "register_adapter": [f"sqlite3:adapters.{ANY_ITEM}"],
-    "register_converter": [f"sqlite3:converters.{ANY_ITEM}"],
     "register_dialect": [f"_csv:_dialects.{ANY_ITEM}"],
     "setdefaulttimeout": [f"{__name__}:process_settings.socket_timeout_s"],
     **{key: [f"{__name__}:process_settings.{name}"] for key, (_, name) in SETTINGS.items()},

@@ -14,6 +14,8 @@ import types
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
+from caravel.serialization.adapters.names import LAZY_ATTRIBUTE_PATTERN
+from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.modules.locations import (
     USER_KINDS,
     get_module_kind,
@@ -22,11 +24,11 @@ from caravel.serialization.modules.locations import (
 )
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.task_state.other_threads import list_other_threads
-from caravel.serialization.user_classes.classes import get_package_name, is_copied_class
+from caravel.serialization.user_classes.classes import is_copied_class
 
 # Python and frameworks add these names to a class on first use.
 _LAZY_NAME = re.compile(
-    r"_sa_|__(annotat\w+|abstractmethods|\w*proto\w*|pydantic_\w+|signature|slotnames)__$"
+    rf"__(annotat\w+|abstractmethods|\w*proto\w*|signature|slotnames)__$|{LAZY_ATTRIBUTE_PATTERN}"
 )
 
 
@@ -197,12 +199,12 @@ def _list_names(owner: Owner) -> set[str]:
     return {
         name
         for name, value in items
-        if not (name[:1] == "_" and (_LAZY_NAME.match(name) or _is_mapper_state(name, value)))
+        if not (name[:1] == "_" and (_LAZY_NAME.match(name) or _is_framework_state(name, value)))
     }
 
 
-def _is_mapper_state(name: str, value: object) -> bool:
-    return name in ("__mapper__", "__table__") and get_package_name(type(value)) == "sqlalchemy"
+def _is_framework_state(name: str, value: object) -> bool:
+    return get_adapter(type(value).__module__).is_lazy_attribute(name)
 
 
 def read_value(owner: Owner, name: str) -> Any:

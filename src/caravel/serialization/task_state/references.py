@@ -12,6 +12,7 @@ import typing
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.adapters.generated_classes import normalize_code
 from caravel.serialization.modules.code_paths import GlobalPath, scan_function
 from caravel.serialization.modules.locations import (
     USER_KINDS,
@@ -56,7 +57,6 @@ from caravel.serialization.task_state.state_reducers import (
     reduce_slots,
 )
 from caravel.serialization.user_classes.classes import is_native_class, register_class
-from caravel.serialization.user_classes.process_constants import normalize_code
 from caravel.serialization.values import deserialize_value, serialize_value
 
 Root = GlobalPath | type | str

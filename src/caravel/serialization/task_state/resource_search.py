@@ -23,8 +23,8 @@ from caravel.serialization.pickling.canonical import SCALAR_TYPES
 from caravel.serialization.pickling.pickler import CodePickler, Dependency
 from caravel.serialization.pickling.reducers import CACHED_FUNCTION_TYPE, is_installed
 from caravel.serialization.resource_types.table import (
-    RESOURCE_TYPES,
     find_type_name,
+    get_resource_type,
     is_stateful_type,
 )
 from caravel.serialization.task_state.live_state import replaced_functions, resolve_original
@@ -67,7 +67,7 @@ def _is_resource(value: object) -> bool:
     cls: type = type(value)
     if (type_name := find_type_name(cls)) is not None:
         is_stream = value is sys.stdout or value is sys.stderr  # A task has its own.
-        return not (is_stream or RESOURCE_TYPES[type_name].is_copied(value))
+        return not (is_stream or get_resource_type(type_name).is_copied(value))
     return cls is LazyResource or is_stateful_type(cls)
 
 
@@ -141,7 +141,7 @@ class ResourceSearch:
         if (type_name := find_type_name(cls)) is None:
             return self._refuse_value(value, path, "its session cannot be rebuilt")
         try:
-            settings = RESOURCE_TYPES[type_name].read_settings(target)
+            settings = get_resource_type(type_name).read_settings(target)
         except Exception as error:
             return self._refuse_value(value, path, error)
         if (pickling_error := self._find_error(settings, path)) is not None:

@@ -14,7 +14,7 @@ from caravel.protocol.errors import SerializationError
 from caravel.serialization.modules.code_paths import ANY_ITEM
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.resource_types.base import Settings, UncommittedWritesError
-from caravel.serialization.resource_types.table import RESOURCE_TYPES, find_type_name
+from caravel.serialization.resource_types.table import find_type_name, get_resource_type
 from caravel.serialization.task_state.live_state import (
     ABSENT,
     LiveState,
@@ -39,7 +39,7 @@ def describe_resource(value: Any) -> object:
 
 def _describe_state(type_name: str, value: object) -> Settings | str:
     try:
-        return RESOURCE_TYPES[type_name].read_settings(value)
+        return get_resource_type(type_name).read_settings(value)
     except Exception as error:
         return str(error)
 
@@ -81,7 +81,7 @@ class RebuiltResource:
                     settings = {
                         name: unwrap_resource(item) for name, item in self._settings.items()
                     }
-                    self._value = RESOURCE_TYPES[self._type_name].create(**settings)
+                    self._value = get_resource_type(self._type_name).create(**settings)
                 except Exception as error:
                     self._value = UnavailableValue(
                         f"cannot rebuild the {self._type_name} {self._path} on this worker: "
@@ -100,10 +100,10 @@ class RebuiltResource:
 
     def discard_uncommitted_writes(self) -> SerializationError | None:
         """After a direct call, the client could still commit them."""
-        if self._initial_state is None or not RESOURCE_TYPES[self._type_name].has_transactions:
+        if self._initial_state is None or not get_resource_type(self._type_name).has_transactions:
             return None
         try:
-            RESOURCE_TYPES[self._type_name].read_settings(self._value)
+            get_resource_type(self._type_name).read_settings(self._value)
         except Exception as error:
             with contextlib.suppress(Exception):  # The task may have closed it.
                 self._value.rollback()
@@ -144,7 +144,7 @@ def unwrap_resource(value: Any) -> Any:
 
 def rebuild_resource(type_name: str, settings: Settings, path: str) -> object:
     resource = RebuiltResource(type_name, settings, path)
-    is_lazy = RESOURCE_TYPES[type_name].is_lazy
+    is_lazy = get_resource_type(type_name).is_lazy
     value = LazyResource(resource) if is_lazy else resource.resolve_value()
     get_active_state().resources.append((resource, value))
     return value

@@ -9,7 +9,7 @@ from typing import Any
 from caravel.serialization.context.user_sources import is_assigned_in_sources
 from caravel.serialization.modules.setup_registry import get_members
 from caravel.serialization.resource_types.base import ResourceType
-from caravel.serialization.resource_types.table import RESOURCE_TYPES, find_type_name
+from caravel.serialization.resource_types.table import find_type_name, get_resource_type
 from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.references import is_plain_user_class
 from caravel.serialization.task_state.resource_search import find_pickling_error
@@ -105,7 +105,7 @@ def _create_resource_monitor(resource: object) -> _ConfigurationMonitor | _Attri
     cls: type = type(resource)
     if (type_name := find_type_name(cls)) is None:
         return _AttributeMonitor(resource)
-    return _ConfigurationMonitor(resource, RESOURCE_TYPES[type_name])
+    return _ConfigurationMonitor(resource, get_resource_type(type_name))
 
 
 class SetupValueMonitor:

@@ -24,6 +24,7 @@ from typing import Any
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.stored_names import keep_stored_names
+from caravel.serialization.adapters.generated_classes import normalize_code
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.modules.locations import (
     USER_KINDS,
@@ -31,7 +32,6 @@ from caravel.serialization.modules.locations import (
     get_module_kind,
     get_namespace,
 )
-from caravel.serialization.user_classes.process_constants import normalize_code
 
 HEAP_TYPE_FLAG = 1 << 9
 TASK_TOKEN_SUFFIX = "-task"

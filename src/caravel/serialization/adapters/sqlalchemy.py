@@ -1,52 +1,18 @@
-"""Rebuilds PostgreSQL connections and SQLAlchemy engines. See `ResourceType`."""
+"""SQLAlchemy: engines, session factories and mapped classes."""
 
 import importlib
 import inspect
 from typing import Any
 
-from caravel.serialization.resource_types import sqlite
+from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.adapters.sqlite3 import read_defaults, read_pragmas
 from caravel.serialization.resource_types.base import (
     ResourceType,
     Settings,
     defer_import,
     is_user_callback,
-    require_committed_writes,
     require_state,
 )
-from caravel.serialization.resource_types.postgres_session import read_session
-
-_POSTGRES_ATTRIBUTE_NAMES = (
-    *("autocommit", "isolation_level", "read_only", "readonly", "deferrable"),
-    *("row_factory", "cursor_factory"),
-)
-
-
-def _read_postgres_connection(connection: Any) -> Settings:
-    package_name = type(connection).__module__.partition(".")[0]
-    is_version_2, info = package_name == "psycopg2", connection.info
-    parameters = info.dsn_parameters if is_version_2 else info.get_parameters()
-    session = read_session(connection)
-    require_committed_writes(session.transaction_id is None)
-    require_state(not session.has_temporary_tables, "it has temporary tables")
-    names = [name for name in _POSTGRES_ATTRIBUTE_NAMES if hasattr(connection, name)]
-    return {
-        "package_name": package_name,
-        "parameters": parameters | {"password": info.password, "passfile": None},
-        "variables": session.variables,
-        "attributes": {name: getattr(connection, name) for name in names},
-    }
-
-
-def _create_postgres_connection(
-    package_name: str, parameters: Settings, variables: list[list[str]], attributes: Settings
-) -> Any:
-    connection = importlib.import_module(package_name).connect(**parameters)
-    with connection.cursor() as cursor:
-        cursor.executemany("SELECT set_config(%s, %s, false)", variables)
-    connection.commit()
-    for name, value in attributes.items():
-        setattr(connection, name, value)
-    return connection
 
 
 def _read_engine(engine: Any) -> Settings:
@@ -88,7 +54,7 @@ def _read_engine(engine: Any) -> Settings:
 def _require_default_pragmas(pool: Any) -> None:
     for record in list(getattr(getattr(pool, "_pool", None), "queue", ())):
         if (connection := record.dbapi_connection) is not None:
-            is_default = sqlite.read_pragmas(connection) == sqlite.read_defaults()[0]
+            is_default = read_pragmas(connection) == read_defaults()[0]
             require_state(is_default, "a pooled connection has a pragma; set it on 'connect'")
 
 
@@ -105,14 +71,13 @@ def _read_session_factory(factory: Any) -> Settings:
     return {"class_": base_class, **factory.kw}
 
 
-_POSTGRES_TYPE = ResourceType(
-    _read_postgres_connection, _create_postgres_connection, is_lazy=True, has_transactions=True
+ADAPTER = LibraryAdapter(
+    traits={"stateful": ["Connection", "Engine", "Session", "scoped_session"]},
+    resource_types={
+        "sqlalchemy.Engine": ResourceType(_read_engine, _create_engine),
+        "sqlalchemy.sessionmaker": ResourceType(
+            _read_session_factory, defer_import("sqlalchemy.orm:sessionmaker")
+        ),
+    },
+    is_lazy_attribute=lambda name: name in ("__mapper__", "__table__"),
 )
-RESOURCE_TYPES = {
-    "psycopg.Connection": _POSTGRES_TYPE,
-    "psycopg2.connection": _POSTGRES_TYPE,
-    "sqlalchemy.Engine": ResourceType(_read_engine, _create_engine),
-    "sqlalchemy.sessionmaker": ResourceType(
-        _read_session_factory, defer_import("sqlalchemy.orm:sessionmaker")
-    ),
-}

@@ -9,6 +9,8 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.adapters.interface import LibraryAdapter
+from caravel.serialization.modules.code_paths import ANY_ITEM
 from caravel.serialization.resource_types.base import (
     ResourceType,
     Settings,
@@ -159,7 +161,7 @@ def _define_guarded_cursor() -> type:
     return type("Cursor", (base_class,), methods)
 
 
-RESOURCE_TYPES = {
+_RESOURCE_TYPES = {
     "sqlite3.Connection": ResourceType(
         _read_connection,
         _create_connection,
@@ -170,3 +172,12 @@ RESOURCE_TYPES = {
         _read_cursor, _create_cursor, select_configuration=lambda item: item | {"has_query": False}
     ),
 }
+ADAPTER = LibraryAdapter(
+    traits={"stateful": ["Connection"]},
+    listed_calls=r"register_(adapter|converter)",
+    registries={
+        "register_adapter": [f"sqlite3:adapters.{ANY_ITEM}"],
+        "register_converter": [f"sqlite3:converters.{ANY_ITEM}"],
+    },
+    resource_types=_RESOURCE_TYPES,
+)

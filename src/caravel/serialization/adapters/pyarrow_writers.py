@@ -1,8 +1,6 @@
-"""Finds the open writers that have no descriptor, or that `gc.get_objects` omits."""
+"""Finds the open writers of Arrow, which `gc.get_objects` omits."""
 
 import contextlib
-import fcntl
-import functools
 import gc
 import os
 import sys
@@ -10,25 +8,7 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
-
-class _RemoteWriters:
-    """The files of fsspec's network file systems, which upload their buffer in `close`."""
-
-    def __init__(self) -> None:
-        self._files: weakref.WeakValueDictionary[int, Any] | None = None  # By `id`.
-
-    def has_open_file(self) -> bool:
-        if self._files is None:
-            if not (cls := getattr(sys.modules.get("fsspec.spec"), "AbstractBufferedFile", None)):
-                return False
-            self._files = _track_instances(cls)
-        return any(map(_is_writing, list(self._files.values())))
-
-
-def _is_writing(writer: Any) -> bool:
-    with contextlib.suppress(Exception):  # It is not initialized.
-        return not writer.closed and bool(writer.writable())
-    return False
+from caravel.serialization.adapters.interface import is_writing
 
 
 def _is_open_ipc_writer(arrow: Any, writer: Any) -> bool:
@@ -40,23 +20,7 @@ def _is_open_ipc_writer(arrow: Any, writer: Any) -> bool:
     return True
 
 
-def _track_instances(cls: Any) -> weakref.WeakValueDictionary[int, Any]:
-    """A scan of the heap after each task would be too slow."""
-    files = weakref.WeakValueDictionary(
-        {id(item): item for item in gc.get_objects() if cls in type(item).__mro__}
-    )
-    initialize = cls.__init__
-
-    @functools.wraps(initialize)
-    def record_file(file: Any, *args: Any, **kwargs: Any) -> None:
-        initialize(file, *args, **kwargs)
-        files[id(file)] = file
-
-    cls.__init__ = record_file
-    return files
-
-
-class _ArrowWriters:
+class ArrowWriters:
     """The collector does not track Arrow's streams, so only a traversal of the heap finds them."""
 
     def __init__(self) -> None:
@@ -79,12 +43,12 @@ class _ArrowWriters:
             if isinstance(writer, arrow._RecordBatchFileWriter)
             and _is_open_ipc_writer(arrow, writer)
         ]
-        streams = [x for x in self._writers if isinstance(x, arrow.NativeFile) and _is_writing(x)]
+        streams = [x for x in self._writers if isinstance(x, arrow.NativeFile) and is_writing(x)]
         closed_writers += [x for x in streams if isinstance(x, arrow.CompressedOutputStream)]
         for writer in closed_writers:
             with contextlib.suppress(ValueError):  # The task has closed the stream below it.
                 writer.close()
-        for stream in filter(_is_writing, streams):
+        for stream in filter(is_writing, streams):
             with contextlib.suppress(ValueError):
                 stream.flush()
         return len(closed_writers)
@@ -92,6 +56,8 @@ class _ArrowWriters:
 
 def _iterate_write_only_files(descriptors: set[int]) -> Iterator[tuple[int, int]]:
     """Arrow opens its streams in that mode, unlike SQLite, HDF5 and GDAL."""
+    import fcntl  # A client may lack it.
+
     for descriptor in descriptors:
         with contextlib.suppress(OSError):  # Its writer has been closed.
             if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY:
@@ -109,6 +75,3 @@ def _find_instances(classes: tuple[type, ...]) -> list[Any]:
         instances += [item for item in new_objects.values() if issubclass(type(item), classes)]
         objects = gc.get_referents(*new_objects.values())
     return instances
-
-
-remote_writers, arrow_writers = _RemoteWriters(), _ArrowWriters()

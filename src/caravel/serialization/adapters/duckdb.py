@@ -1,0 +1,7 @@
+"""DuckDB: connections."""
+
+from caravel.serialization.adapters.interface import LibraryAdapter
+
+ADAPTER = LibraryAdapter(
+    traits={"stateful": ["DuckDBPyConnection"]},
+)
