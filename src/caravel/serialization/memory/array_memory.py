@@ -67,18 +67,18 @@ def build_view(
 
 def describe_view(view: Array, base: Array) -> tuple[Any, ...] | None:
     """Return the other arguments of `build_view`, or None if `base` cannot be its first one."""
-    if not (_can_be_base(base) and view.nbytes) or view.dtype.hasobject:
+    if not (can_be_base(base) and view.nbytes) or view.dtype.hasobject:
         return None
     (start, stop), (base_start, base_stop) = get_bounds(view), get_bounds(base)
-    return _describe_layout(view, base_start) if base_start <= start <= stop <= base_stop else None
+    return describe_position(view, base_start) if base_start <= start <= stop <= base_stop else None
 
 
-def _can_be_base(array: Array) -> bool:
+def can_be_base(array: Array) -> bool:
     is_plain = array.dtype.names is None and array.dtype.kind not in "OT"  # A copy has every byte.
     return bool(is_plain and array.flags.forc and array.flags.writeable)
 
 
-def _describe_layout(view: Array, base_address: int) -> tuple[Any, ...]:
+def describe_position(view: Array, base_address: int) -> tuple[Any, ...]:
     offset = view.ctypes.data - base_address
     return offset, view.dtype, view.shape, view.strides, view.flags.writeable
 
@@ -102,7 +102,7 @@ class AliasTable:
         `buffers` has by `id` the pickle's objects that may share memory with an array.
         """
         self._wrap_array = wrap_array
-        self._overridden_layouts = {_get_layout(array) for array, _ in overrides}
+        self._overridden_layouts = {get_layout(array) for array, _ in overrides}
         self._reductions: dict[object, tuple[Any, ...]] = {}
         self._arrays = list_plain_arrays(arrays)  # Keeps their addresses in use.
         self._independent_ids: set[int] = set()
@@ -110,26 +110,31 @@ class AliasTable:
         if groups := list(find_overlapping_groups(arrays)):
             self._independent_ids = set(map(id, list_inner_arrays(frame_objects)))
             self._independent_ids -= set(map(id, list_unprotected_blocks(frame_objects)))
+        self._add_groups(groups, find_overlapping_groups)
+        self._reductions |= {get_layout(array): reduction for array, reduction in overrides}
+
+    def _add_groups(
+        self, groups: list[list[Array]], find_groups: Callable[[list[Array]], Iterable[list[Array]]]
+    ) -> None:
         for group in groups:
             members = [item for item in group if id(item) not in self._independent_ids]
             wrapped_arrays = [item for item in group if id(item) in self._independent_ids]
             if members and len(wrapped_arrays) == 1:  # No write makes pandas copy this one.
                 self._independent_ids.remove(id(wrapped_arrays[0]))
                 members = group
-            for subgroup in find_overlapping_groups(members):
+            for subgroup in find_groups(members):
                 self._add_group(subgroup)
-        self._reductions |= {_get_layout(array): reduction for array, reduction in overrides}
 
     def _link_buffers(self, buffers: Mapping[int, Any]) -> list[Array]:
         """Return the arrays that are no views of `buffers`."""
         arrays = []
         for array in self._arrays:
             if (owner := find_buffer_owner(array)) is not None and id(owner) in buffers:
-                self._reductions[_get_layout(array)] = reduce_buffer_view(array, owner)
+                self._reductions[get_layout(array)] = reduce_buffer_view(array, owner)
             else:
                 arrays.append(array)
         if keys := list(filter(None, map(describe_buffer, buffers.values()))):
-            bases = (x for x in arrays if type(x) is np.ndarray and _can_be_base(x))
+            bases = (x for x in arrays if type(x) is np.ndarray and can_be_base(x))
             self._reductions |= reduce_buffers(keys, bases)
         return arrays
 
@@ -141,18 +146,18 @@ class AliasTable:
             return self._reductions.get(describe_buffer(array))
         if id(array) in self._independent_ids:
             return None
-        return self._reductions.get(_get_layout(array))
+        return self._reductions.get(get_layout(array))
 
     def has_aliases(self, part: object, arrays: Iterable[Any]) -> bool:
         """Return whether `part` cannot be stored by itself. A base can, unless it is an item."""
         return any(
-            self.find_reduction(item) if item is part else _get_layout(item) in self._reductions
+            self.find_reduction(item) if item is part else get_layout(item) in self._reductions
             for item in list_plain_arrays(arrays)
         )
 
     def _add_read_only_array(self, array: Array) -> None:
         self._independent_ids.add(id(substitute := self._wrap_array(array)))
-        self._reductions[_get_layout(array)] = build_read_only_view, (substitute,)
+        self._reductions[get_layout(array)] = build_read_only_view, (substitute,)
 
     def _add_group(self, group: list[Array]) -> None:
         layout = describe_layout(group)
@@ -161,13 +166,13 @@ class AliasTable:
         if (_is_sparse(group, layout) and layout.size > _MAX_SPARSE_RANGE_SIZE) or any(
             type(item) is not np.ndarray
             or item.dtype.hasobject
-            or _get_layout(item) in self._overridden_layouts
+            or get_layout(item) in self._overridden_layouts
             for item in group
         ):
             for item in group:
                 self._add_read_only_array(item)
             return
-        bases = (item for item in group if item.nbytes == layout.size and _can_be_base(item))
+        bases = (item for item in group if item.nbytes == layout.size and can_be_base(item))
         existing_base = next(bases, None) if layout == describe_layout(group) else None
         # A new base has zeros in its gaps, where the original may have unrelated data.
         base = np.zeros(layout.size, np.uint8) if existing_base is None else existing_base
@@ -176,7 +181,7 @@ class AliasTable:
             if existing_base is None:
                 np.ndarray(item.shape, item.dtype, base, offset, strides)[...] = item
             arguments = base, offset, item.dtype, item.shape, strides, item.flags.writeable
-            self._reductions[_get_layout(item)] = build_view, arguments
+            self._reductions[get_layout(item)] = build_view, arguments
 
 
 def _is_sparse(group: list[Array], layout: GroupLayout) -> bool:
@@ -197,6 +202,14 @@ def list_plain_arrays(arrays: Iterable[Any]) -> list[Any]:
 
 def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
     """Yield the groups in which a write through one array may change another."""
+    for group in find_overlapping_ranges(arrays):
+        for component in split_by_overlap(group):
+            if len(component) > 1 and any(item.flags.writeable for item in component):
+                yield component
+
+
+def find_overlapping_ranges(arrays: Iterable[Any]) -> Iterator[list[Any]]:
+    """Like `find_overlapping_groups`, but by the bounds of the arrays alone."""
     for views in group_by_owner(arrays).values():
         if len(views) < 2:
             continue
@@ -214,12 +227,10 @@ def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
             group_stop = max(group_stop, stop)
         for group in groups:
             if len(group) > 1 and any(item.flags.writeable for item in group):
-                for component in split_by_overlap(group):
-                    if len(component) > 1 and any(item.flags.writeable for item in component):
-                        yield component
+                yield group
 
 
-def _get_layout(array: Array) -> object:
+def get_layout(array: Array) -> object:
     address, is_read_only = array.__array_interface__["data"]
     return type(array), address, is_read_only, array.dtype, array.shape, array.strides
 

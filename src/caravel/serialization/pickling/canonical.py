@@ -62,12 +62,12 @@ _SMALL_IMMUTABLE_TYPES = frozenset(
     {range, slice, datetime.date, datetime.datetime, datetime.time, datetime.timedelta}
 )
 _KEY_PREFIX_SIZE = 64
-_DTYPE_KEY = object()  # Not a string, since a tuple of strings is its own key.
+DTYPE_KEY = object()  # Not a string, since a tuple of strings is its own key.
 # Pickle marks a read-only buffer in the stream, so this writable one stands in for every buffer.
 _BUFFER_PLACEHOLDER = pickle.PickleBuffer(bytearray())
 
 
-class _LargeCollection:
+class LargeCollection:
     """Loads as a `collection_type` of `items`, which are stored as columns."""
 
     __slots__ = ("collection_type", "items")
@@ -180,7 +180,7 @@ class CanonicalPickler(CodePickler):
         arrays = import_arrays()
         if is_dtype:
             code = arrays.get_dtype_code(value)
-            return code and self._representatives.setdefault((_DTYPE_KEY, code), value)
+            return code and self._representatives.setdefault((DTYPE_KEY, code), value)
         reduction = arrays.reduce_scalar(value)
         if reduction and value != value:  # Two NaNs are distinct keys of a dict.
             return self._replacements.setdefault(id(value), (Reduction(*reduction), value))[0]
@@ -210,7 +210,7 @@ class ValuePickler(CanonicalPickler):
         # In an output, the identity of tuples would make the bytes depend on interning.
         self._encoder = ColumnEncoder(flattens_mutable_items, self._nans, references is not None)
         self.buffer_objects: dict[int, object] = {}  # By `id`, those of `is_buffer_type`.
-        self._first_collections: dict[Hashable, _LargeCollection | None] = {}
+        self._first_collections: dict[Hashable, LargeCollection | None] = {}
         self._class_tokens: dict[type, str] = {}
         self._enum_values: dict[int, tuple[str, str]] = {}
         self._viewed_dict_ids: set[int] = set()
@@ -261,12 +261,12 @@ class ValuePickler(CanonicalPickler):
         self._encoder.pickled_ids.add(id(value))
         if len(value) < MIN_COLUMN_LENGTH:
             return None
-        entry = _LargeCollection(value_type, value), value
+        entry = LargeCollection(value_type, value), value
         return self._replacements.setdefault(id(value), entry)[0]
 
     def reducer_override(self, value: Any) -> Any:
         value_type: type = type(value)
-        if value_type is _LargeCollection:
+        if value_type is LargeCollection:
             return value.reduce_to_columns(self._encoder)
         if value_type is types.FunctionType or issubclass(value_type, type):
             self.definitions.append(value)
@@ -357,6 +357,9 @@ class ValuePickler(CanonicalPickler):
         digest = compute_class_digest(cls)
         if cls in loaded_class_tokens and loaded_class_digests.get(cls, digest) == digest:
             return loaded_class_tokens[cls]
+        return self._create_class_token(cls, digest)
+
+    def _create_class_token(self, cls: type, digest: str) -> str:
         # The digest covers closures, and is equal in equal executions. The index separates the
         # equal classes of one value.
         prefix = f"{cls.__name__}-{digest}"
@@ -373,7 +376,7 @@ class ValuePickler(CanonicalPickler):
             return super()._replace_collection(value)
         cls: type = type(value)
         items = value if cls is tuple else sort_large_set(value, self.set_sorter)
-        collection = _LargeCollection(cls, items)
+        collection = LargeCollection(cls, items)
         if cls is set:
             return collection
         # A key takes a call for each item, so the first collection with these ends avoids it.
@@ -393,8 +396,11 @@ class _ClassDigestPickler(ValuePickler):
 
 
 def compute_class_digest(cls: type) -> str:
-    pickler = _ClassDigestPickler(None, False)
-    pickler.dump(cls)
+    return hash_pickle(_ClassDigestPickler(None, False), cls)
+
+
+def hash_pickle(pickler: CanonicalPickler, value: object) -> str:
+    pickler.dump(value)
     hasher = xxhash.xxh3_128(b"".join(pickler.chunks))
     for buffer in pickler.buffers:
         hasher.update(xxhash.xxh3_128_digest(buffer))

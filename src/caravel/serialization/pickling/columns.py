@@ -78,7 +78,7 @@ class ColumnEncoder:
         (item_type,) = item_types
         if item_type in self._flattened_types:
             return self._encode_containers(items, item_type, depth, expansion)
-        if item_type.__bases__ == (tuple,) and _are_plain_named_tuples(items, item_type):
+        if item_type.__bases__ == (tuple,) and self._are_plain_named_tuples(items, item_type):
             rows = self._encode_containers(list(map(tuple, items)), tuple, depth, expansion)
             return Reduction(itertools.starmap, (item_type, rows))
         if item_type is datetime.date:
@@ -92,6 +92,21 @@ class ColumnEncoder:
         if numpy and is_scalar and items[0].dtype.kind in "biufc":
             return Reduction(load_scalars, (item_type, numpy.array(items, item_type)))
         return _encode_objects(items)
+
+    def _are_plain_named_tuples(self, items: Sequence[Any], cls: Any) -> bool:
+        """Return whether `cls(*item)` does what the load of each item's own pickle does."""
+        if "_fields" not in vars(cls) or type(cls) is not type or cls in copyreg.dispatch_table:
+            return False
+        if any(
+            name in vars(cls) for name in ("__init__", "__iter__", "__reduce__", "__reduce_ex__")
+        ):
+            return False
+        for item in items:
+            constructor, arguments, state, *_ = item.__reduce_ex__(PICKLE_PROTOCOL)
+            is_plain = constructor is copyreg.__newobj__ and state is None  # type: ignore[attr-defined]
+            if not (is_plain and list(map(id, arguments[1:])) == list(map(id, item))):
+                return False
+        return True
 
     def _encode_by_type(self, items: Sequence[Any], depth: int, expansion: int) -> object:
         type_codes = {cls: code for code, cls in enumerate(dict.fromkeys(map(type, items)))}
@@ -140,20 +155,6 @@ class ColumnEncoder:
             return Reduction(load_dicts, (encode_rows(items), encode_rows(map(dict.values, items))))
         rows = encode_rows(items)
         return rows if item_type is tuple else Reduction(map, (list, rows))
-
-
-def _are_plain_named_tuples(items: Sequence[Any], cls: Any) -> bool:
-    """Return whether `cls(*item)` does what the load of each item's own pickle does."""
-    if "_fields" not in vars(cls) or type(cls) is not type or cls in copyreg.dispatch_table:
-        return False
-    if any(name in vars(cls) for name in ("__init__", "__iter__", "__reduce__", "__reduce_ex__")):
-        return False
-    for item in items:
-        constructor, arguments, state, *_ = item.__reduce_ex__(PICKLE_PROTOCOL)
-        is_plain = constructor is copyreg.__newobj__ and state is None  # type: ignore[attr-defined]
-        if not (is_plain and list(map(id, arguments[1:])) == list(map(id, item))):
-            return False
-    return True
 
 
 def _are_naive(times: Sequence[datetime.datetime]) -> bool:

@@ -135,10 +135,13 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if _is_importable_class(cls):
                 return cloudpickle.Pickler.reducer_override(None, cls)
             if (token := self._assign_class_token(cls)) is None:
-                return _reduce_by_value(cls)
-        constructor, arguments, content, _, _, set_content = _reduce_by_value(cls)
+                return self._reduce_class_by_value(cls)
+        constructor, arguments, content, _, _, set_content = self._reduce_class_by_value(cls)
         arguments, state = (token, constructor, arguments), (set_content, content)
         return load_task_class, arguments, state, None, None, fill_task_class
+
+    def _reduce_class_by_value(self, cls: type) -> Any:
+        return _reduce_by_value(cls)
 
     def _assign_class_token(self, cls: type) -> str | None:
         """Return the identity of an unregistered `cls`, or None if each load creates a copy."""

@@ -155,7 +155,7 @@ def reduce_cell(cell: types.CellType) -> Any:
         return types.CellType, ()
 
 
-def _reduce_code(code: types.CodeType) -> tuple[Any, ...]:
+def reduce_code(code: types.CodeType) -> tuple[Any, ...]:
     """Keep the file name for tracebacks. cloudpickle 3.1.3 replaces it with a constant."""
     _, arguments = cloudpickle.Pickler.dispatch_table[types.CodeType](code)
     return _create_code, (code.co_filename, *arguments)
@@ -188,7 +188,7 @@ def _create_cached_function(function: Callable[..., Any], parameters: dict[str, 
     return hook(function, parameters) if hook else functools.lru_cache(**parameters)(function)
 
 
-def get_global_name(definition: Any) -> tuple[str, str] | None:
+def find_resolving_name(definition: Any) -> tuple[str, str] | None:
     """Return the module name and the qualified name of `definition`, if they resolve to it."""
     try:
         module_name = definition.__module__
@@ -198,9 +198,13 @@ def get_global_name(definition: Any) -> tuple[str, str] | None:
         attribute = operator.attrgetter(name)(sys.modules[module_name])
     except Exception:
         return None
-    if attribute is not definition or _is_user_wrapper(definition, module_name):
-        return None
-    return module_name, name
+    return (module_name, name) if attribute is definition else None
+
+
+def get_global_name(definition: Any) -> tuple[str, str] | None:
+    """Like `find_resolving_name`, but other processes must resolve that name to it too."""
+    name = find_resolving_name(definition)
+    return None if name is None or _is_user_wrapper(definition, name[0]) else name
 
 
 def _is_user_wrapper(definition: Any, module_name: str) -> bool:
@@ -229,7 +233,7 @@ def is_installed(definition: Any) -> bool:
     return name is not None and get_module_kind(name[0]) is ModuleKind.INSTALLED
 
 
-def _reduce_cached_property(descriptor: Any) -> tuple[Any, ...]:
+def reduce_cached_property(descriptor: Any) -> tuple[Any, ...]:
     """Omit the lock that the descriptor has in Python 3.11."""
     return functools.cached_property, (descriptor.func,), {"attrname": descriptor.attrname}
 
@@ -239,9 +243,9 @@ CACHED_FUNCTION_TYPE: type = type(functools.cache(abs))
 _REDUCERS: dict[type, Callable[[Any], Any]] = {
     **CONTAINER_REDUCERS,
     types.CellType: reduce_cell,
-    types.CodeType: _reduce_code,
+    types.CodeType: reduce_code,
     CACHED_FUNCTION_TYPE: _reduce_cached_function,
-    functools.cached_property: _reduce_cached_property,
+    functools.cached_property: reduce_cached_property,
     # From Python 3.14 on, its `__new__` requires the function.
     functools.partialmethod: lambda value: (functools.partialmethod, (value.func,), vars(value)),
 }

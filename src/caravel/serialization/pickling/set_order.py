@@ -28,6 +28,9 @@ class SetSorter:
         # Each entry holds its item, so that the `id` is not reused.
         self._keys: dict[tuple[int, int], tuple[bytes, object]] = {}
 
+    def create_pickler(self, depth: int) -> "KeyPickler":
+        return KeyPickler(self, depth)
+
     def sort_items(self, items: Set[Any]) -> list[Any]:
         if set(map(type, items)) in _SORTABLE_TYPES:
             return sorted(items)
@@ -37,7 +40,7 @@ class SetSorter:
     def compute_key(self, item: object, depth: int = 0) -> bytes:
         entry = self._keys.get((id(item), depth))
         if entry is None:
-            entry = self._keys[id(item), depth] = _KeyPickler(self, depth).pickle_item(item), item
+            entry = self._keys[id(item), depth] = self.create_pickler(depth).pickle_item(item), item
         return entry[0]
 
 
@@ -62,7 +65,7 @@ def sort_large_set(value: Set[Any], sorter: SetSorter) -> list[Any]:
         keys = map(marshal.dumps, items, itertools.repeat(MARSHAL_VERSION))
         hashes = array.array("Q", map(hash_key, keys))
     except ValueError:  # An item is not plain data.
-        hashes = array.array("Q", map(hash_key, map(_KeyPickler(sorter, 0).pickle_item, items)))
+        hashes = array.array("Q", map(hash_key, map(sorter.create_pickler(0).pickle_item, items)))
         sorter.has_ties |= len(set(hashes)) < len(hashes)
     if numpy is None:
         order = sorted(range(len(items)), key=hashes.__getitem__)
@@ -71,7 +74,7 @@ def sort_large_set(value: Set[Any], sorter: SetSorter) -> list[Any]:
     return list(map(items.__getitem__, order))
 
 
-class _KeyPickler(CodePickler):
+class KeyPickler(CodePickler):
     """Pickles the first objects of an item, with no memo. The result is never loaded."""
 
     def __init__(self, sorter: SetSorter, depth: int) -> None:

@@ -8,18 +8,21 @@ from typing import Any, Literal
 
 import numpy as np
 
+from caravel.serialization.memory import array_memory
 from caravel.serialization.memory.array_memory import (
     Array,
     build_map_copy,
-    build_read_only_view,
     build_view,
+    can_be_base,
+    describe_position,
+    find_overlapping_ranges,
     get_bounds,
+    get_layout,
     is_writable_map,
     may_overlap,
 )
 from caravel.serialization.memory.arrays import build_array, build_masked_array, build_scalar
 from caravel.serialization.memory.frames import list_inner_arrays
-from caravel.serialization.task_state.buffers import group_by_owner
 
 _X87_MANTISSA_BITS = 63
 _X87_VALUE_SIZE = 10
@@ -94,38 +97,13 @@ def _build_value_mask(dtype: np.dtype[Any]) -> Array:
     return np.ones(dtype.itemsize, bool)
 
 
-class AliasTable:
-    """The reductions with which the overlapping ones of `arrays` still overlap after a load.
-
-    It identifies an array by its layout, since a reducer may create a new view at each call.
-    """
-
+class AliasTable(array_memory.AliasTable):
     def __init__(self, arrays: Iterable[Array], frame_objects: Iterable[object]) -> None:
-        self._reductions: dict[object, tuple[Any, ...]] = {}
-        self._arrays = list(arrays)  # Keeps their addresses in use.
-        self._independent_ids: set[int] = set()
-        if groups := list(find_overlapping_groups(self._arrays)):
+        super().__init__(())
+        self._arrays = list(arrays)
+        if groups := list(_find_overlapping_groups(self._arrays)):
             self._independent_ids = set(map(id, list_inner_arrays(frame_objects)))
-        for group in groups:
-            members = [item for item in group if id(item) not in self._independent_ids]
-            wrapped_arrays = [item for item in group if id(item) in self._independent_ids]
-            if members and len(wrapped_arrays) == 1:  # No write makes pandas copy this one.
-                self._independent_ids.remove(id(wrapped_arrays[0]))
-                members = group
-            for subgroup in find_overlapping_groups(members):
-                self._add_group(subgroup)
-
-    def __bool__(self) -> bool:
-        return bool(self._reductions)
-
-    def find_reduction(self, array: Any) -> tuple[Any, ...] | None:
-        if not isinstance(array, np.ndarray) or id(array) in self._independent_ids:
-            return None
-        return self._reductions.get(_get_layout(array))
-
-    def _add_read_only_array(self, array: Array) -> None:
-        self._independent_ids.add(id(substitute := array.view()))
-        self._reductions[_get_layout(array)] = build_read_only_view, (substitute,)
+        self._add_groups(groups, _find_overlapping_groups)
 
     def _add_group(self, group: list[Array]) -> None:
         bounds = list(map(get_bounds, group))
@@ -135,53 +113,20 @@ class AliasTable:
             for item in group:
                 self._add_read_only_array(item)
             return
-        bases = (item for item in group if item.nbytes == stop - start and _can_be_base(item))
+        bases = (item for item in group if item.nbytes == stop - start and can_be_base(item))
         existing_base = next(bases, None)
         # A new base has zeros in its gaps, where the original may have unrelated data.
         base = np.zeros(stop - start, np.uint8) if existing_base is None else existing_base
         self._independent_ids.add(id(base))
         for item in group:
-            layout = _describe_layout(item, start)
+            layout = describe_position(item, start)
             if existing_base is None:
                 np.ndarray(item.shape, item.dtype, base, layout[0], item.strides)[...] = item
-            self._reductions[_get_layout(item)] = build_view, (base, *layout)
+            self._reductions[get_layout(item)] = build_view, (base, *layout)
 
 
-def _can_be_base(array: Array) -> bool:
-    is_plain = array.dtype.names is None and array.dtype.kind not in "OT"  # A copy has every byte.
-    return bool(is_plain and array.flags.forc and array.flags.writeable)
-
-
-def _describe_layout(view: Array, base_address: int) -> tuple[Any, ...]:
-    offset = view.ctypes.data - base_address
-    return offset, view.dtype, view.shape, view.strides, view.flags.writeable
-
-
-def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
-    """Yield the groups in which a write through one array may change another."""
-    for views in group_by_owner(arrays).values():
-        if len(views) < 2:
-            continue
-        entries = [
-            (*get_bounds(item), index, item)
-            for index, item in enumerate(views)
-            if item.nbytes and not is_writable_map(item)
-        ]
-        groups: list[list[Any]] = []
-        group_stop = 0
-        for start, stop, _, array in sorted(entries):
-            if start >= group_stop:
-                groups.append([])
-            groups[-1].append(array)
-            group_stop = max(group_stop, stop)
-        for group in groups:
-            pairs = itertools.combinations(group, 2)
-            if any(item.flags.writeable for item in group) and (
-                len(group) > _MAX_PAIRWISE_ARRAY_COUNT or any(itertools.starmap(may_overlap, pairs))
-            ):
-                yield group
-
-
-def _get_layout(array: Array) -> object:
-    address, is_read_only = array.__array_interface__["data"]
-    return type(array), address, is_read_only, array.dtype, array.shape, array.strides
+def _find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
+    for group in find_overlapping_ranges(arrays):
+        pairs = itertools.combinations(group, 2)
+        if len(group) > _MAX_PAIRWISE_ARRAY_COUNT or any(itertools.starmap(may_overlap, pairs)):
+            yield group
