@@ -9,7 +9,7 @@ import pytest
 
 import caravel
 from caravel.configuration.cluster_file import load_cluster_config
-from caravel.serialization.context.option_credentials import is_private_option
+from caravel.serialization.context.credentials import is_private_option
 from caravel.serialization.modules.package_data import _read_package_data
 from caravel.serialization.values import deserialize_value, serialize_value
 

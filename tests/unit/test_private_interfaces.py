@@ -40,7 +40,6 @@ def test_shifted_fields_are_refused(monkeypatch):
 
 def test_dask_without_a_private_name_is_refused(monkeypatch):
     monkeypatch.delattr(pytest.importorskip("dask._task_spec"), "_execute_subgraph")
-    monkeypatch.setattr(version, "list_missing_names", version.list_missing_names.__wrapped__)
     with pytest.raises(IncompatibleVersionError, match=r"dask_version=.*_execute_subgraph; run"):
         version.require_supported_dask()
 

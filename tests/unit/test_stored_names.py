@@ -1,3 +1,4 @@
+import importlib
 import subprocess
 import sys
 
@@ -30,3 +31,9 @@ def test_pickle_has_the_stored_module_in_either_import_order(
 ):
     first_name = stored_name if is_stored_first else DEFINING_MODULES[stored_name][member_name]
     subprocess.run([sys.executable, "-c", SCRIPT, stored_name, member_name, first_name], check=True)
+
+
+def test_each_stored_module_finds_members_that_no_module_has_defined_yet():
+    """A file with the name of a stored module would take its place."""
+    for stored_name in DEFINING_MODULES:
+        assert importlib.import_module(stored_name).__spec__.origin is None

@@ -1,7 +1,7 @@
 """Refuses a Dask that is too old, or that lacks the private names which this package imports."""
 
-import functools
 import importlib
+import sys
 
 from caravel.protocol.errors import IncompatibleVersionError
 
@@ -11,6 +11,7 @@ PRIVATE_NAMES = {
     "dask._expr": "HLGExpr ProhibitReuse _HLGExprSequence",
     "dask._task_spec": "Alias DataNode GraphNode List Task TaskRef _execute_subgraph "
     "convert_legacy_graph",
+    "dask.dataframe.dask_expr._shuffle": "SimpleShuffle",
 }
 
 
@@ -29,10 +30,11 @@ def require_supported_dask() -> None:
         )
 
 
-@functools.cache
 def list_missing_names() -> list[str]:
     missing_names = []
     for module_name, names in PRIVATE_NAMES.items():
+        if module_name.partition("._")[0] not in sys.modules:  # Dataframes need pandas.
+            continue
         try:
             module = importlib.import_module(module_name)
         except ImportError:

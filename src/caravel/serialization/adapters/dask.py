@@ -5,8 +5,8 @@ from typing import Any
 
 from caravel.serialization.adapters.interface import LibraryAdapter, OptionAccess
 from caravel.serialization.adapters.xarray import reduce_lock
+from caravel.serialization.context.credentials import add_credentials
 from caravel.serialization.context.observed_environ import get_process_variables
-from caravel.serialization.context.option_credentials import add_credentials
 from caravel.serialization.context.option_helpers import Options, replace_items
 from caravel.serialization.user_classes.classes import list_copied_classes
 from caravel.serialization.values import serialize_value

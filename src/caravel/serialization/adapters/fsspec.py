@@ -17,13 +17,13 @@ from caravel.serialization.adapters.interface import (
     WriterType,
     is_writing,
 )
-from caravel.serialization.context.observed_environ import get_process_variables
-from caravel.serialization.context.option_credentials import (
+from caravel.serialization.context.credentials import (
     CREDENTIAL_NAME,
     add_credentials,
     iterate_options,
     iterate_paths,
 )
+from caravel.serialization.context.observed_environ import get_process_variables
 from caravel.serialization.context.option_helpers import Options, replace_items
 from caravel.serialization.modules.code_paths import ANY_ITEM
 

@@ -15,7 +15,7 @@ from typing import Any
 import cloudpickle
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.context.option_credentials import is_private_option
+from caravel.serialization.context.credentials import is_private_option
 from caravel.serialization.context.option_table import OPTION_NAMES, get_option_access
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 
