@@ -138,17 +138,17 @@ def test_join_whose_inputs_are_all_on_one_worker_gets_no_collector(start_system,
 
 
 def test_merge_stays_with_its_inputs_when_its_group_has_another_home(start_system):
-    system, shape = start_system(worker_count=2, slot_count=2), []
+    system, shape = start_system(worker_count=3), []
 
     def add_subtree(height):
         shape.append([add_subtree(height - 1) for _ in range(4)] if height else [])
         return len(shape) - 1
 
-    add_subtree(3)  # The four joins of height 2 form one group.
-    get_record = submit_run(system, shape, 0.02, "user", output_size=2 * MIB)
+    add_subtree(4)  # Four joins of height 2 form one group.
+    get_record = submit_run(system, shape, 0.1, "user", output_size=2 * MIB)
     wait_for_completion(system, get_record)
     workers = list_workers(system, get_record().header.run_id)
-    assert len(set(workers)) == 2
+    assert len(set(workers)) == 3
     for worker, inputs in zip(workers, shape, strict=True):
         assert not inputs or worker in [workers[index] for index in inputs]
 
