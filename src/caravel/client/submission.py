@@ -140,7 +140,8 @@ def _select_fixed_shard(options: SubmitOptions, imports: RunImports | None) -> i
         return IDEMPOTENCY_SHARD_INDEX
     sizes = collections.Counter[int]()
     for output in list_stored_imports(imports.list_outputs()).values() if imports else ():
-        sizes[get_shard_index(output.run_id)] += output.reference.size
+        stripe_count = len(output.reference.list_blob_ids(output.run_id))  # Each lists the output.
+        sizes[get_shard_index(output.run_id)] += output.reference.size // stripe_count
     return max(sizes, key=sizes.__getitem__, default=None)
 
 

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mappin
 from typing import TYPE_CHECKING, TypeVar
 
 from caravel.protocol.blob_messages import RequestCollection
-from caravel.protocol.blob_pins import find_blob_shard
+from caravel.protocol.blob_pins import find_blob_shard, is_pin_id
 from caravel.protocol.blob_stripes import list_stripes, split_blob_id
 from caravel.protocol.errors import (
     BlobTransferError,
@@ -25,6 +25,7 @@ from caravel.store_client.blobs.download import Allocator, ReplicaDownload
 from caravel.store_client.blobs.equal_uploads import EqualUploads
 from caravel.store_client.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink, LinkPool
 from caravel.store_client.blobs.majority_upload import MAX_UNRELAYED_SIZE, Lag, MajorityUpload
+from caravel.store_client.blobs.read_window import ReadWindow
 from caravel.store_client.blobs.sending import (
     MAX_BATCHED_BLOB_SIZE,
     MAX_UNCONDITIONAL_BATCH_SIZE,
@@ -85,6 +86,7 @@ class BlobClient:
         self._saved_part_counts = Counter[int]()  # In a bucket, by shard index.
         self._lags: dict[BlobId, Lag] = {}  # By the first blob of an upload.
         self._equal_uploads = EqualUploads()
+        self._read_window = ReadWindow()
         self.change_literal_replicas = self._equal_uploads.change_replicas
         self._open_groups: dict[int, _UploadGroup] = {}  # By shard index.
         # Clients prefer different replicas, which spreads reads with one connection per shard.
@@ -171,7 +173,7 @@ class BlobClient:
         read_single_blob = functools.partial(self._read_single_blob, run_id, timeout_s, semaphore)
         if stripes := list_stripes(blob_id):
             return await read_stripes(stripes, read_single_blob, allocate, read_token)
-        return await read_single_blob(blob_id, allocate, read_token, None)
+        return await read_single_blob(blob_id, allocate, read_token)
 
     async def _read_single_blob(
         self,
@@ -181,13 +183,13 @@ class BlobClient:
         blob_id: BlobId,
         allocate: Allocator | None,
         read_token: bytes,
-        window: asyncio.Semaphore | None,
     ) -> memoryview:
         async def download_blob(link: BlobLink, silence_timeout_s: float) -> memoryview:
             download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s, read_token)
             download.list_links = functools.partial(self.list_links, shard_index)
-            if window is not None:
-                download.reserve_link = lambda: window
+            if is_pin_id(blob_id):
+                await link.connect(silence_timeout_s)  # A handshake needs no slot of the window.
+                download.reserve_link = functools.partial(self._read_window.reserve_chunk, run_id)
             async with semaphore or contextlib.nullcontext():
                 return await download.read_blob(allocate)
 
