@@ -60,3 +60,39 @@ Under root there is no user namespace, and a task could reach the builder's writ
 The builder therefore keeps one capability that tasks lack, which fails their ptrace access check.
 
 uv reads no discovered configuration, since a task can write `~/.config/uv/uv.toml` and `/tmp/uv.toml`.
+
+## Result
+
+`python -m benchmarks.package_environments`, on 3 cores of a machine whose load average was 26 to 38. The workers have
+scikit-learn 1.9.1 and NumPy 2.4.6, and the index is on loopback. Four tasks apply a forest that the client has fitted,
+and their results equal the client's. Seconds from `submit` to the result, three clusters each:
+
+| Client | First run | A second worker of the same launcher | The first worker again |
+|---|---|---|---|
+| The workers' versions: no build | 1.79, 2.39, 2.52 | 0.07, 0.08, 0.16 | 0.03, 0.03, 0.04 |
+| scikit-learn 1.5.2 | 4.25, 4.37, 4.37 | 0.07, 0.09, 0.11 | 0.04, 0.04, 0.04 |
+| That, and NumPy 1.26.4 | 5.05, 5.13, 5.65 | 0.07, 0.08, 0.08 | 0.03, 0.04, 0.04 |
+
+So a build added 2 to 3 s; the rest of a first run is the import. In an earlier run under a higher load, the three first runs took 3.2, 8.2 and 7.3 s.
+
+Medians and ranges of seven alternating runs on one worker with two slots:
+
+| Graph | Without `--install-packages` | With it, own packages | With it, a warm environment |
+|---|---|---|---|
+| 20,000 no-op tasks, µs per task | 100 (80-115) | 101 (94-109) | 106 (93-118) |
+| A chain of 500, ms per task | 2.03 (1.37-2.70) | 1.96 (1.35-3.25) | 1.71 (1.54-2.52) |
+| One task, ms | 8.9 (8.4-9.9) | 9.4 (8.9-12.3) | 12.5 (11.5-12.6) |
+
+The 6% in the first row looked real, and the cluster's CPU time per task agreed at first: 184 against 193 µs. With the order of
+each pair reversed it was 201 against 203, in a range of 177 to 244. Timed alone, encoding and decoding a lock of 50 packages and
+binding the spec add 1.0 µs. Each run also pays one commit for its lock, which is the last row. A requirement without `==` is
+resolved for each run, in 0.4 to 0.6 s.
+
+Runs that use none of this took 171 to 208 µs of CPU per task before the change, and 133 to 195 after it.
+
+## What remains
+
+- A worker starts its build when it receives a task. A deep run on a large pool can therefore wait for builds in several stages,
+  each time for about a second until the tasks move. Builds on many machines against one index were not measured.
+- In a pool where few workers install packages, the others each decline a function once. The leader could leave them out of its samples.
+- Each task template stores the lock, so a run with thousands of functions repeats it.

@@ -33,6 +33,11 @@ def build_graph(name):
     return [*versions, *(read_version.bind(name, versions) for _ in range(6))]
 
 
+def wait_for_test(directory):
+    (directory / "started").touch()
+    wait_until((directory / "finish").exists, 2 * TIMEOUT_S)
+
+
 def kill_builds(cluster):
     for process in list_build_processes(cluster):
         with contextlib.suppress(psutil.NoSuchProcess):
@@ -90,23 +95,19 @@ def test_lost_outputs_are_recomputed_with_the_same_lock(index, cluster, tmp_path
         return __import__("restored").VERSION * 100_000
 
     @caravel.task
-    def kill_workers_once(tiles, pids):
-        with contextlib.suppress(FileExistsError):
-            (tmp_path / "killed").touch(exist_ok=False)
-            for pid in pids:
-                os.kill(pid, signal.SIGKILL)
-            signal.pause()
+    def list_versions(tiles):
+        wait_for_test(tmp_path)
         return {tile[:3] for tile in tiles}
 
-    def list_workers():
-        return [node for node in cluster.list_nodes() if node.role == "worker"]
-
     with cluster.connect() as client:
-        node = kill_workers_once.bind(build_tile.map(range(8)), [x.pid for x in list_workers()])
-        run = client.submit(node, requirements=["restored"])
-        wait_until(lambda: (tmp_path / "killed").exists(), TIMEOUT_S)
+        run = client.submit(list_versions.bind(build_tile.map(range(8))), requirements=["restored"])
+        wait_until((tmp_path / "started").exists, TIMEOUT_S)
         index.publish_wheel("restored", "2.0")
+        for node in cluster.list_nodes():
+            if node.role == "worker":
+                os.kill(node.pid, signal.SIGKILL)
         restart_workers(cluster)
+        (tmp_path / "finish").touch()
         assert run.result(TIMEOUT_S) == {"1.0"}
         assert any(task.restore_count for task in run.list_tasks())
 
@@ -119,8 +120,7 @@ def test_full_cache_evicts_only_environments_that_no_run_uses(index, cluster, tm
 
     @caravel.task(retries=0)
     def import_late():
-        (tmp_path / "started").touch()
-        wait_until((tmp_path / "finish").exists, 2 * TIMEOUT_S)
+        wait_for_test(tmp_path)
         return __import__("held").VERSION
 
     def list_cached_names():

@@ -4,6 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import psutil
 import pytest
 
 import caravel
@@ -194,6 +195,16 @@ def test_retry_and_reuse_keep_the_lock(index, client, tmp_path):
         assert run.result(timeout=120) == [version, version]
 
 
+def find_uv_process(cluster, package_name):
+    for process in list_build_processes(cluster):
+        with contextlib.suppress(psutil.Error, OSError):  # An earlier test's build is ending.
+            path = Path(f"/proc/{process.pid}/cwd/requirements.txt")
+            if "install" in process.cmdline() and package_name in path.read_text():
+                return process
+    raise AssertionError(f"no uv process installs {package_name=}")
+
+
+@pytest.mark.usefixtures("mount_namespace_command")
 def test_tasks_cannot_change_an_environment(index, cluster, client):
     index.publish_wheel("shared", "1.0")
     index.publish_wheel("pending", "1.0")
@@ -218,8 +229,7 @@ def test_tasks_cannot_change_an_environment(index, cluster, client):
     with index.hold_downloads("pending"), cluster.connect("ada") as user_client:
         pending_run = client.submit(read_version.bind("pending"), requirements=["pending"])
         index.wait_for_downloads("pending", 1)
-        builders = list_build_processes(cluster)
-        assert len(builders) >= 2
+        builders = [uv := find_uv_process(cluster, "pending"), uv.parent()]
         for builder in builders:
             assert not os.path.exists(f"/proc/{builder.pid}/root{cluster.cluster_file}")
             assert str(cluster.cluster_file) not in str(builder.environ())

@@ -22,18 +22,10 @@ from caravel.serialization.context.distributions import (
     list_installed_distributions,
     read_installed_versions,
 )
+from caravel.worker.packages.build_requests import NO_SOLUTION_EXIT_CODE, BuildRequest
 from caravel.worker.packages.cache import SITE_DIRECTORY_NAME, PackageCache
 
-NO_SOLUTION_EXIT_CODE = 3
 _UV_NO_SOLUTION_EXIT_CODE = 1  # Its other errors, such as an unreachable index, have code 2.
-
-
-class BuildRequest(msgspec.Struct, frozen=True):
-    cache_directory: str
-    max_cache_size: int
-    entry_name: str
-    versions: dict[str, str]  # Exact ones, or wildcards. They have no digests.
-    requirements: tuple[str, ...] | None  # None installs `versions`. Otherwise both are resolved.
 
 
 class _Uv:

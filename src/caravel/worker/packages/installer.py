@@ -38,7 +38,7 @@ from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import TaskFailure
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.installed_packages import InstalledPackages
-from caravel.worker.packages.builder import NO_SOLUTION_EXIT_CODE, BuildRequest
+from caravel.worker.packages.build_requests import NO_SOLUTION_EXIT_CODE, BuildRequest
 from caravel.worker.packages.cache import PackageCache, compute_entry_name
 from caravel.worker.scheduling.tasks import PackageEnvironment
 
@@ -47,6 +47,7 @@ logger = logging.getLogger(__name__)
 BUILD_TIMEOUT_S = 1800.0
 MAX_BUILD_ATTEMPT_COUNT = 3  # For a builder that is killed, or an entry that is evicted at once.
 MAX_CONCURRENT_BUILD_COUNT = 16
+MIN_CLEANUP_INTERVAL_S = 2.0  # A cleanup reads every environment's manifest.
 _MAX_REASON_LENGTH = 4000
 _EXACT_REQUIREMENT = re.compile(r"[^=<>~!]+==[^*,]+")
 
@@ -203,6 +204,7 @@ class PackageInstaller:
                     await asyncio.to_thread(self._cache.remove_unused_entries)
                 except (OSError, msgspec.DecodeError) as error:
                     logger.warning("cannot clean the package cache: %s", error)
+                await asyncio.sleep(MIN_CLEANUP_INTERVAL_S)
 
         self._needs_cleanup = True
         if self._cleanup is None or self._cleanup.done():
