@@ -8,6 +8,7 @@ import random
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 
 import caravel
 from tests.integration.test_payloads import sum_metric, wait_until_released
@@ -63,6 +64,25 @@ def test_exchange_has_no_task_per_piece_and_moves_each_piece_once(
     assert moved_size < 1.9 * producer_count * reader_count * (4 * length + 100)
 
 
+@pytest.mark.parametrize(
+    "convert",
+    [
+        np.stack,
+        lambda pieces: pd.DataFrame(dict(enumerate(pieces))),
+        lambda pieces: collections.defaultdict(list, enumerate(pieces)),
+    ],
+)
+def test_items_of_other_containers_move_alone(cluster, client, convert):
+    @caravel.task
+    def split_otherwise(index, count, length):
+        return convert(split_scene(index, count, length))
+
+    outputs, expected = build_exchange(24, 24, 5000, split_otherwise)
+    earlier_size = sum_metric(cluster, "received_bytes_total")
+    assert client.submit(outputs).result(TIMEOUT_S) == expected
+    assert sum_metric(cluster, "received_bytes_total") - earlier_size < 1.9 * 24 * 24 * 21_000
+
+
 def build_mixed_dict():
     grid = np.arange(4.0 * LENGTH).reshape(40, -1)
     return {
@@ -78,15 +98,26 @@ def build_mixed_dict():
     }
 
 
+def build_dataset():
+    grid = ("y", "x"), np.arange(10_000).reshape(100, 100)
+    return xr.Dataset({"red": grid, "nir": grid}, {"x": range(100)})
+
+
 CONTAINERS = {
     "list": (lambda: [np.arange(LENGTH), "text", [1, 2], None], [0, 1, -2, np.int64(3)]),
     "tuple": (lambda: (np.ones(LENGTH, bool), np.ones(LENGTH, ">i4")), [0, 1, -1]),
     "dict": (build_mixed_dict, ["red", "transposed", "column", 7, (1, "nir"), DAY, 2, -1, 1]),
     "small": (lambda: {"a": 1, "b": [2]}, ["a", "b"]),
     "long": (lambda: list(range(100_000)), [5, -1]),
-    "array": (lambda: np.arange(90_000).reshape(300, 300), [2, (4, 5)]),
-    "frame": (lambda: pd.DataFrame({"x": range(LENGTH), "y": 1.0}), ["x", "y"]),
-    "defaults": (lambda: collections.defaultdict(list, a=np.ones(LENGTH)), ["a", "absent"]),
+    "array": (lambda: np.arange(90_000).reshape(30, 3000), [2, (4, 5)]),
+    "frame": (lambda: pd.DataFrame({"x": range(5 * LENGTH), "y": 1.0}), ["x", "y"]),
+    "defaults": (
+        lambda: collections.defaultdict(list, a=np.ones(5 * LENGTH), b=[1]),
+        ["a", "absent"],
+    ),
+    "dataset": (build_dataset, ["red", "x"]),
+    "bands": (lambda: build_dataset().to_dataarray(), [1, -1, "x"]),
+    "masked": (lambda: np.ma.masked_less(np.arange(9000).reshape(3, -1), 4000), [1, 2]),
     "text": (lambda: "abc" * 5000, [1]),
 }
 

@@ -189,7 +189,8 @@ class _BaseHasher:
             return self.hash_value(constructor(*arguments))
         if type(value).__name__ == "VerifiedGroup":
             return self.hash_value(type(value).__base__(*value.__reduce__()[1]))  # type: ignore[misc]
-        digest = hashlib.sha256(type(value).__qualname__.encode() + b"\0")
+        cls = Node if isinstance(value, Node) else type(value)
+        digest = hashlib.sha256(cls.__qualname__.encode() + b"\0")
         digest.update(self._encode_content(value))
         return digest.digest()
 

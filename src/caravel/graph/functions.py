@@ -2,6 +2,7 @@
 
 import collections
 import operator
+from collections.abc import Hashable
 from typing import Any
 
 from caravel.graph.nodes import Binding, Node, copied_keys
@@ -111,21 +112,23 @@ class FunctionTable:
 
     def _add_item_keys(self) -> None:
         """A generator is shared if it is in several of the items that tasks take."""
-        graph, keys_by_input = self._graph, collections.defaultdict[int, list[Any]](list)
+        graph = self._graph
         captures = {self.bindings[graph.task_indices[x]].capture for x in graph.selecting_nodes}
-        item_nodes = graph.item_nodes.copy()
+        items = {id(container): nodes.copy() for container, nodes in graph.item_nodes.items()}
         for node, binding in zip(graph.nodes, self.bindings, strict=True):
             if node.task.function is operator.getitem and len(node.arguments) == 2:
                 captures.add(binding.capture)
-                item_nodes += [node] if node.key_id is None or not graph.item_nodes else []
-        for node in item_nodes:
-            container, key = node.arguments
-            is_index = type(key) is int and node.key_id is not None
-            keys_by_input[id(container)].append(key if is_index else _get_item_key(node))
-        rows = dict.fromkeys(tuple(row) for row in keys_by_input.values() if len(row) > 1)
+                if node.key_id is None or not graph.item_nodes:
+                    items.setdefault(id(node.arguments[0]), []).append(node)
+        rows: dict[Hashable, list[ItemKey]] = {}  # The outputs of an exchange have equal keys.
+        for nodes in items.values():
+            key_ids = tuple(map(operator.attrgetter("key_id"), nodes))
+            if len(nodes) > 1 and key_ids not in rows:
+                keys = list(map(_get_item_key, nodes))
+                rows[(None, *keys) if None in key_ids else key_ids] = keys
         for capture in captures if rows else ():
             if stored := decode_function(self.data[capture]):
-                stored.item_keys = list(map(list, rows))
+                stored.item_keys = list(rows.values())
                 self.data[capture] = encode_function(stored)
 
 

@@ -8,7 +8,7 @@ import pickle
 from collections.abc import Collection, Sequence
 from typing import Any
 
-from caravel.graph.nodes import Node
+from caravel.graph.nodes import ItemNode, Node
 from caravel.protocol import item_selections
 from caravel.protocol.item_selections import CONTAINER, ITEM, SHARED_ITEM, WHOLE, Selections
 from caravel.protocol.limits import MAX_NARROW_DEGREE
@@ -18,8 +18,6 @@ from caravel.serialization.pickling.pickler import PICKLE_PROTOCOL
 # An output stays until all its readers have ended. So if a wide join takes one of fewer items than
 # this, a task takes that item at once, and the rest of the output is freed.
 MIN_EXCHANGED_ITEM_COUNT = 4
-# An output with more items is split only if tasks take at least a quarter of them.
-_MIN_ITEM_COUNT_LIMIT = 4096
 
 _has_position = operator.attrgetter("has_position")
 _get_key_id = operator.attrgetter("key_id")
@@ -33,38 +31,34 @@ class ItemEdges:
     input_indices: Sequence[list[int]]
     output_indices: Collection[int]
     kept_indices: list[int] = dataclasses.field(init=False)  # The tasks that remain.
-    _item_indices: list[int] = dataclasses.field(init=False)
     _key_ids: list[int] = dataclasses.field(init=False)
     _modes: list[int] = dataclasses.field(init=False)  # How the readers of each task select it.
     _sources: list[int] = dataclasses.field(init=False)  # The new index of the task to read.
-    _container_indices: list[int] = dataclasses.field(init=False)  # By item of `_item_indices`.
+    _items: dict[int, list[int]] = dataclasses.field(init=False)  # By container.
     _reader_counts: collections.Counter[int] = dataclasses.field(init=False)
-    _item_counts: collections.Counter[int] = dataclasses.field(init=False)  # By container.
 
     def __post_init__(self) -> None:
         nodes, rows = self.nodes, self.input_indices
-        key_ids = list(map(_get_key_id, nodes))
-        self._item_indices = [index for index, item in enumerate(key_ids) if item is not None]
-        self._container_indices = [rows[index][0] for index in self._item_indices]
-        self._item_counts = collections.Counter(self._container_indices)
+        key_ids = self._key_ids = list(map(_get_key_id, nodes))
+        items = self._items = collections.defaultdict(list)
+        sources = list(range(len(nodes)))
+        for index, key_id in enumerate(key_ids):
+            if key_id is not None:
+                sources[index] = container_index = rows[index][0]
+                items[container_index].append(index)
         self._reader_counts = collections.Counter(itertools.chain.from_iterable(rows))
-        self._modes = modes = [WHOLE] * len(nodes)
-        for index in self._item_indices:
-            if nodes[index].container is not None:
-                modes[index] = ITEM
+        self._modes = [ITEM if type(node) is ItemNode else WHOLE for node in nodes]
         self._keep_item_tasks()
-        self.kept_indices = list(itertools.compress(itertools.count(), map(operator.not_, modes)))
-        self._sources = sources = [0] * len(nodes)
-        for new_index, index in enumerate(self.kept_indices):
-            sources[index], key_ids[index] = new_index, 0
-        for index, container_index in zip(self._item_indices, self._container_indices, strict=True):
-            if modes[index]:
-                sources[index] = sources[container_index]
-        self._key_ids = key_ids
+        is_kept = map(operator.not_, self._modes)
+        self.kept_indices = list(itertools.compress(itertools.count(), is_kept))
+        for index in self.kept_indices:
+            sources[index], key_ids[index] = index, 0
+        new_indices = dict(zip(self.kept_indices, itertools.count()))
+        self._sources = list(map(new_indices.__getitem__, sources))
 
     def _keep_item_tasks(self) -> None:
         """An item stays a task if it is a result or a broadcast, or if its own items are taken."""
-        modes, item_counts = self._modes, self._item_counts
+        modes, item_counts = self._modes, {index: len(x) for index, x in self._items.items()}
         for index, count in self._reader_counts.items():
             if count > 1 and modes[index]:
                 modes[index] = SHARED_ITEM if count <= MAX_NARROW_DEGREE else WHOLE
@@ -101,10 +95,10 @@ class ItemEdges:
         """Return an entry for each task of which an item is taken."""
         return {
             self.nodes[index]: ItemReaders(
-                max(_MIN_ITEM_COUNT_LIMIT, 4 << (count - 1).bit_length()),
+                1 << (count - 1).bit_length(),
                 count == self._reader_counts[index] and index not in self.output_indices,
             )
-            for index, count in self._item_counts.items()
+            for index, count in zip(self._items, map(len, self._items.values()), strict=True)
         }
 
     def list_seed_positions(self) -> list[int]:
@@ -112,8 +106,9 @@ class ItemEdges:
         positions = list(itertools.accumulate(map(_has_position, self.nodes), initial=0))
         return list(map(positions.__getitem__, self.kept_indices))
 
-    def list_item_nodes(self) -> list[Node[Any]]:
-        return list(map(self.nodes.__getitem__, self._item_indices))
+    def group_item_nodes(self) -> dict[Node[Any], list[Node[Any]]]:
+        nodes = self.nodes
+        return {nodes[index]: [*map(nodes.__getitem__, x)] for index, x in self._items.items()}
 
     def list_selecting_nodes(self) -> list[Node[Any]]:
         """Return the tasks that take an item in place of a task of its own."""

@@ -97,9 +97,7 @@ class Node(Dependency, Generic[R_co]):
         self.binding = binding  # If None, the state and context are those at submission.
         self.output_roots = None if binding is None else binding.capture.output_roots
         self.key_id: int | None = None  # Set for `node[key]` with a literal key.
-        self.container: Node[Any] | None = (
-            None  # That `node`, if a reader can take the item itself.
-        )
+        self.container: Node[Any] | None = None  # That `node`, in an `ItemNode`.
         self.items: _ItemTable | None = None
         # False for a node that an adapter adds, so that the seeds of the others stay as they were.
         self.has_position = True
@@ -120,24 +118,26 @@ class Node(Dependency, Generic[R_co]):
             return self._bind_item(key)
         if (items := self.items) is None:
             items = self.items = _ItemTable(self)
-        if (binding := items.binding) is None:
+        if items.binding is None:
             node = self._bind_item(key)
             node.key_id = key_id
             return node
         identity = key if is_index else (type(key), key_id)
-        if identity in items.nodes and (earlier_node := items.nodes[identity]()) is not None:
+        if (entry := items.nodes.get(identity)) is not None and (
+            earlier_node := entry if isinstance(entry, Node) else entry()
+        ) is not None:
             item_repeat_counts[earlier_node] = item_repeat_counts.get(earlier_node, 0) + 1
             return earlier_node
-        node = Node(_get_item, (self, key), (), None, binding)
-        node.container, node.key_id = self, key_id
-        items.nodes[identity] = weakref.ref(node)
+        node = ItemNode(self, key, key_id, items.binding)
+        is_weak = len(items.nodes) < _MAX_WEAK_ITEM_COUNT
+        items.nodes[identity] = weakref.ref(node) if is_weak else node
         return node
 
     def _bind_item(self, key: Any) -> "Node[Any]":
         """Return a task with the present globals and context."""
         Node.was_indexed = True
         node = _get_item.bind(self, key)
-        if not is_storable_key(key) and type(key) is not Node:
+        if not is_storable_key(key) and type(key) not in NODE_TYPES:
             copied_keys[node] = encode_item_key(key)
         parts = key if isinstance(key, tuple) else (key,)
         if not all(isinstance(item, _SCALAR_KEY_TYPES) and item.__hash__ for item in parts):
@@ -179,10 +179,38 @@ class Node(Dependency, Generic[R_co]):
         raise GraphError(f"{self!r} cannot be pickled; build the graph where it is submitted")
 
 
+class ItemNode(Node[Any]):
+    """`node[key]` with a literal key, which its readers can take themselves.
+
+    An exchange has millions, and most of their cost is that of the garbage collector. So each is
+    one object, and what all have in common is in the class.
+    """
+
+    __slots__ = ("item_key",)
+    keyword_names = ()
+
+    def __init__(
+        self, container: Node[Any], item_key: object, key_id: int, binding: Binding | None
+    ) -> None:
+        self.container, self.item_key, self.key_id = container, item_key, key_id
+        self.binding = binding
+        self.output_roots = None if binding is None else binding.capture.output_roots
+        self.key = self.items = None
+        self.has_position = True
+
+    @property
+    def task(self) -> "Task[..., Any]":  # type: ignore[override]
+        return _get_item
+
+    @property
+    def arguments(self) -> tuple[Any, ...]:  # type: ignore[override]
+        return self.container, self.item_key
+
+
 def create_item_node(container: Node[Any], index: int, key: Hashable) -> Node[Any]:
     """Return a new node for an item of a list, with the state and context at submission."""
-    node = Node(_get_item, (container, index), (), key)
-    node.container, node.key_id = container, index
+    node = ItemNode(container, index, index, None)
+    node.key = key
     if not Node.was_indexed:  # An assignment would discard the interpreter's caches for the class.
         Node.was_indexed = True
     return node
@@ -198,11 +226,13 @@ class _ItemTable:
         binding = _get_item.create_binding(tuple(filter(None, [container.output_roots])))
         # The user's own `__getitem__` may read globals, which each `node[key]` copies anew.
         self.binding = None if has_user_indexing(binding.capture) else binding
-        self.nodes: dict[object, weakref.ref[Node[Any]]] = {}
+        self.nodes: dict[object, Node[Any] | weakref.ref[Node[Any]]] = {}
 
 
 _IMMUTABLE_TYPES = DEFERRED_TYPES | {pathlib.PosixPath, datetime.date}
-_NODE_TYPES = frozenset({Node})
+NODE_TYPES = frozenset({Node, ItemNode})
+# A table holds its further nodes strongly. That is faster, but only the collector frees the cycle.
+_MAX_WEAK_ITEM_COUNT = 16
 _MAX_SCANNED_TUPLE_LENGTH = 128
 
 _SCALAR_KEY_TYPES = str, bytes, numbers.Real, enum.Enum, datetime.date, types.NoneType
@@ -419,13 +449,13 @@ def reduce(function: Callable[[list[Any]], R], nodes: Iterable[Any], arity: int 
 
 def _select_items(values: tuple[Any, ...]) -> tuple[Any, ...]:
     """Take an item from its container if that is an argument too, so that they share it."""
-    node_ids = {id(value) for value in values if type(value) is Node}
+    node_ids = {id(value) for value in values if type(value) in NODE_TYPES}
     if len(node_ids) < 2:
         return values
 
     def select_item(value: Any) -> Any:
         node, keys = value, list[Any]()
-        while type(node) is Node and node.task is _get_item:
+        while type(node) in NODE_TYPES and node.task is _get_item:
             node, key = node.arguments
             if type(key) not in (int, str):
                 break
@@ -470,10 +500,10 @@ def _capture_argument(value: Any, root_sets: dict[RootSet | None, None]) -> Any:
     value_type = type(value)
     if value_type is datetime.datetime and value.tzinfo in (None, datetime.UTC):
         return value  # Another `tzinfo` may be of the user's class.
-    if value_type is Node:
+    if value_type in NODE_TYPES:
         root_sets[value.output_roots] = None
         return value
-    if value_type is list and value and _NODE_TYPES.issuperset(map(type, value)):
+    if value_type is list and value and NODE_TYPES.issuperset(map(type, value)):
         root_sets.update(dict.fromkeys(map(_get_output_roots, value)))
         return value.copy()
     if (

@@ -1,5 +1,8 @@
 """Finds a graph's tasks, in depth-first topological order, and encodes their arguments."""
 
+import functools
+import itertools
+import operator
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any
 
@@ -7,7 +10,7 @@ from caravel.graph.item_edges import ItemEdges
 from caravel.graph.nodes import Node
 from caravel.graph.task_order import MIN_DEPTH_DIFFERENCE, sort_deepest_first
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
-from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_TASK_COUNT
+from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_NARROW_DEGREE, MAX_TASK_COUNT
 from caravel.protocol.output_forms import OUTPUT_FORMAT_VERSION, ItemReaders
 from caravel.serialization.arguments.encoder import ArgumentEncoder, InputBinder
 from caravel.serialization.task_state.references import ReferenceCollector
@@ -15,6 +18,8 @@ from caravel.serialization.values import serialize_value
 
 _IN_PROGRESS = -1
 _MAX_REPORTED_CYCLE_LENGTH = 10
+
+_get_container = operator.attrgetter("container")
 
 _EncodedCall = tuple[bytes, Collection[Node[Any]], Collection[int]]
 
@@ -52,8 +57,10 @@ class OrderedGraph:
         self._is_deep = False  # Shallow graphs skip the cost of computing depths.
         self.seed_positions: list[int] = []  # See `Plan`.
         self.item_readers: dict[Node[Any], ItemReaders] = {}
-        self.item_nodes: list[Node[Any]] = []  # Those with literal keys, also if they are no tasks.
+        # By container, its `node[key]` with literal keys, also those that are no tasks.
+        self.item_nodes: dict[Node[Any], list[Node[Any]]] = {}
         self.selecting_nodes: list[Node[Any]] = []  # They take items for which no task exists.
+        self._get_single_row = functools.cache(lambda index: [index])
         self._defers_items = has_item_edges  # Most items need no arguments of their own.
         self.add_ancestors(output_nodes)
         self._defers_items = False
@@ -87,7 +94,7 @@ class OrderedGraph:
             input_indices.append(row)
             arguments.append(data)
             literal_indices.append(literals)
-        self.item_readers, self.item_nodes = edges.describe_readers(), edges.list_item_nodes()
+        self.item_readers, self.item_nodes = edges.describe_readers(), edges.group_item_nodes()
         self.selecting_nodes = edges.list_selecting_nodes()
         if len(edges.kept_indices) < len(self.nodes):
             self.seed_positions = edges.list_seed_positions()
@@ -124,21 +131,9 @@ class OrderedGraph:
                 if task_indices[node] == _IN_PROGRESS:
                     raise _build_cycle_error([frame[0] for frame in stack], node)
                 continue
-            elif (
-                (container := node.container) is not None
-                and (container_index := task_indices.get(container, _IN_PROGRESS)) != _IN_PROGRESS
-                and self._defers_items
-                and len(stack) != MIN_DEPTH_DIFFERENCE - 1
-            ):  # The common step of an exchange.
-                task_indices[node] = len(nodes)
-                nodes.append(node)
-                self.arguments.append(b"")
-                self.input_indices.append([container_index])
-                self.literal_indices.append(())
-                continue
             else:
-                if container is not None and self._defers_items:
-                    call = b"", (container,), ()
+                if node.container is not None and self._defers_items:
+                    call = b"", (node.container,), ()
                 else:
                     call = self._encode_call(node)
                 if references.generators:
@@ -148,7 +143,11 @@ class OrderedGraph:
                     stack.append((node, call, pending_nodes))
                     if len(stack) == MIN_DEPTH_DIFFERENCE:
                         self._is_deep |= not self._placeholders.issuperset(call[1])
-                    pending_nodes = iter(call[1])
+                    # Otherwise the frame of an item would show that the graph is deep.
+                    may_skip = (
+                        len(call[1]) > MAX_NARROW_DEGREE and len(stack) + 1 != MIN_DEPTH_DIFFERENCE
+                    )
+                    pending_nodes = iter(() if may_skip and self._add_items(call[1]) else call[1])
                     continue
             arguments, input_nodes, literal_indices = call
             task_indices[node] = len(nodes)
@@ -157,9 +156,27 @@ class OrderedGraph:
                 self.seed_positions.append(self.seed_positions[-1] + 1)
             self.arguments.append(arguments)
             self.input_indices.append(
-                [task_indices[item] for item in input_nodes] if input_nodes else []
+                list(map(task_indices.__getitem__, input_nodes)) if input_nodes else []
             )
             self.literal_indices.append(tuple(literal_indices) if literal_indices else ())
+
+    def _add_items(self, nodes: Collection[Node[Any]]) -> bool:
+        """Add all of `nodes` at once if they are new items of known tasks, as in an exchange."""
+        if not self._defers_items or _get_container(next(iter(nodes))) is None:
+            return False
+        indices: list[Any] = list(map(self.task_indices.get, map(_get_container, nodes)))
+        if (
+            None in indices
+            or _IN_PROGRESS in indices
+            or any(map(self.task_indices.__contains__, nodes))
+        ):
+            return False
+        self.task_indices.update(zip(nodes, itertools.count(len(self.nodes))))
+        self.nodes += nodes
+        self.arguments += [b""] * len(nodes)
+        self.input_indices += map(self._get_single_row, indices)
+        self.literal_indices += [()] * len(nodes)
+        return True
 
 
 def check_task_count(task_count: int) -> None:

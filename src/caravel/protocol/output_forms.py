@@ -23,9 +23,9 @@ class Remainder(Record):
 
 
 class ItemReaders(FrozenRecord, frozen=True):
-    """Tasks take items of an output, so a list, a tuple or a dict is serialized in parts."""
+    """Tasks take items of an output, so it is serialized in parts if it can be."""
 
-    max_item_count: int  # A longer one stays whole.
+    item_count: int  # Of those that they take, rounded up. A far longer output stays whole.
     are_all_readers: bool  # Otherwise one whose items share an object stays whole.
 
 

@@ -2,11 +2,14 @@
 
 from collections import Counter
 
+from msgspec.structs import replace
+
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.item_selections import has_selections, read_selections
+from caravel.protocol.placement import InputSummary
 from caravel.protocol.tasks import OutputReference, TaskSpec
 
-_MAX_SAMPLED_PART_COUNT = 128
+MAX_SAMPLED_PART_COUNT = 128
 
 
 def get_read_inputs(spec: TaskSpec) -> list[OutputReference]:
@@ -17,6 +20,15 @@ def get_read_inputs(spec: TaskSpec) -> list[OutputReference]:
         return spec.inputs
     spec.read_inputs = list_read_inputs(spec.task_index, spec.arguments, spec.inputs)
     return spec.read_inputs
+
+
+def renumber_parts(inputs: list[InputSummary], task_index: int) -> list[InputSummary]:
+    """Return the summaries of another task that reads as many bytes from the same holders."""
+    first_index = -(task_index + 1) * MAX_SAMPLED_PART_COUNT
+    return [
+        replace(item, task_index=first_index - offset) if item.task_index < 0 else item
+        for offset, item in enumerate(inputs)
+    ]
 
 
 def list_read_inputs(
@@ -32,13 +44,12 @@ def list_read_inputs(
     whole_positions = {index for index, output in enumerate(inputs) if output.parts is None}
     whole_positions.update(selections.list_whole_positions())
     sizes = Counter[WorkerId | None]()
-    step = -(-len(positions) // _MAX_SAMPLED_PART_COUNT) | 1  # Holders often alternate evenly.
+    step = -(-len(positions) // MAX_SAMPLED_PART_COUNT) | 1  # Holders often alternate evenly.
     for position, key_id in zip(positions[::step], key_ids[::step], strict=True):
         output = inputs[position]
         if position not in whole_positions and output.parts is not None:
-            mean_size = output.size // output.parts.part_count
-            sizes[output.holder] += step * output.parts.sizes.get(key_id, mean_size)
-    first_index = -(task_index + 1) * _MAX_SAMPLED_PART_COUNT
+            sizes[output.holder] += step * output.parts.estimate_size(key_id, output.size)
+    first_index = -(task_index + 1) * MAX_SAMPLED_PART_COUNT
     return [inputs[position] for position in sorted(whole_positions)] + [
         OutputReference(first_index - offset, b"", size, holder, 0, None, False)
         for offset, (holder, size) in enumerate(sizes.items())

@@ -47,8 +47,8 @@ class SerializedOutput:
         self, value: object, format_version: int, readers: ItemReaders | None = None
     ) -> None:
         output_stability.unverified_name, output_stability.has_globals = "", False
-        if (segments := values.serialize_plain_value(value, None)) is None:
-            split = None if readers is None else split_items(value, format_version, readers)
+        split = None if readers is None else split_items(value, format_version, readers)
+        if (segments := None if split else values.serialize_plain_value(value, None)) is None:
             self._pickler = pickler = split or values.pickle_output(value, format_version)
             if split is None:
                 segments = build_segments(pickler.chunks, pickler.buffers)

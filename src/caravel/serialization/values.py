@@ -7,7 +7,7 @@
 4. the content of a `bytes` object;
 5. padding to `BUFFER_ALIGNMENT`, the content of a large `bytes` object and a NUL, which an executor
    can use without a copy;
-6. a list, a tuple or a dict whose items are serialized values (`protocol.output_parts`);
+6. a container whose items are serialized values (`protocol.output_parts`);
 7. a numeric array that is such an item (`parts.array_parts`).
 """
 
@@ -24,7 +24,13 @@ import xxhash
 
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import KIB
-from caravel.protocol.output_parts import DICT_KIND, LIST_KIND, PARTS_FORMAT, list_parts
+from caravel.protocol.output_parts import (
+    DICT_KIND,
+    LIST_KIND,
+    OBJECT_KIND,
+    PARTS_FORMAT,
+    list_parts,
+)
 from caravel.serialization.pickling.canonical import ValuePickler
 from caravel.serialization.pickling.columns import (
     MIN_OUT_OF_BAND_SIZE,
@@ -231,6 +237,8 @@ def deserialize_value(data: memoryview | bytes, is_shared: bool = False) -> Any:
 
 def load_parts(data: memoryview | bytes, load_part: Callable[[memoryview], Any]) -> Any:
     kind, parts = list_parts(data)
+    if kind == OBJECT_KIND:
+        return load_part(parts[0])
     items = list(map(load_part, parts))
     if kind == DICT_KIND:
         return dict(zip(items.pop(), items, strict=True))

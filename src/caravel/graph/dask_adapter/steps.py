@@ -23,13 +23,13 @@ from caravel.graph.dask_adapter.shuffles import stabilize_grouper
 from caravel.graph.dask_adapter.updates import iterate_parts
 from caravel.graph.dask_adapter.zarr import ZarrWrites, is_unlocked_zarr_write
 from caravel.graph.keyed import return_value
-from caravel.graph.nodes import Node
+from caravel.graph.nodes import NODE_TYPES
 from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.pickling.canonical import NUMBER_TYPES
 
 # Values of other types are usually the same objects in all tasks of a layer.
-_UNSHARED_TYPES = NUMBER_TYPES | {str, bytes, tuple, list, dict, slice, SharedValue, Node}
+_UNSHARED_TYPES = NUMBER_TYPES | {str, bytes, tuple, list, dict, slice, SharedValue, *NODE_TYPES}
 _CLIENT_KINDS = (OperandKind.APPEND, OperandKind.OPEN_FILE, OperandKind.PROCESS_LOCAL)
 
 

@@ -22,6 +22,7 @@ Trait = Literal[
     "tensor",  # See `TensorAccess`, also for the next two.
     "storage",
     "raw_storage",  # The one object that stands for the memory of tensors.
+    "indexed",  # Its items are cheap, and are those of `keys()`, or else of its first axis.
     "generator",  # A random generator.
     "stateful",  # A copy would lack its connection, and a new one would lack its data.
 ]

@@ -122,6 +122,7 @@ ADAPTER = LibraryAdapter(
     traits={
         "frame": ["NDFrame"],
         "immutable": ["NAType"],
+        "indexed": ["DataFrame"],
         "constant": [
             *("BaseMultiIndexCodesEngine", "BlockPlacement", "BlockValuesRefs"),
             *("IndexEngine", "SharedEngine"),

@@ -64,6 +64,7 @@ ADAPTER = LibraryAdapter(
         "storage": ["TypedStorage", "UntypedStorage"],
         "raw_storage": ["UntypedStorage"],
         "generator": ["Generator"],
+        "indexed": ["Tensor"],
         "immutable": ["device", "dtype", "layout", "memory_format", "qscheme"],
     },
     weak_referents={"RemovableHandle": list_hook_tables},

@@ -214,6 +214,7 @@ ADAPTER = LibraryAdapter(
         handle_name="_close",
         refusal_reasons={"xarray.core.indexing": _LAZY_DATA_REASON},
     ),
+    traits={"indexed": ["DataArray", "Dataset"]},
 )
 
 keep_stored_names(__name__)

@@ -1,5 +1,6 @@
 """Encodes the arguments of a run's tasks in the format that `decoder` describes."""
 
+import itertools
 import pickle
 from collections.abc import Callable, Collection, Sequence
 from typing import Any
@@ -68,10 +69,8 @@ class ArgumentEncoder:
                 expressions.append((input_positions.setdefault(value, len(input_positions)),))
             elif value_type in (str, bytes) and len(value) <= MAX_INLINE_LITERAL_SIZE:
                 expressions.append(value)
-            elif value_type is list and all(isinstance(item, Dependency) for item in value):
-                expressions.append(
-                    [input_positions.setdefault(item, len(input_positions)) for item in value]
-                )
+            elif value_type is list and all(map(isinstance, value, itertools.repeat(Dependency))):
+                expressions.append(_list_positions(value, input_positions))
             elif value_type is LinkedArgument:
                 expression = self._build_expression(value.snapshot, input_positions, blob_positions)
                 expression = expressions_by_id.setdefault(id(value.snapshot), expression)
@@ -160,6 +159,13 @@ class ArgumentEncoder:
         if is_part or self._pickler.is_shareable(value):
             return join_buffers(serialize_value(value, self._references)), None
         return self._pickler.pickle_argument(value)
+
+
+def _list_positions(items: list[Dependency], input_positions: dict[Dependency, int]) -> list[int]:
+    if not input_positions:
+        input_positions.update(zip(dict.fromkeys(items), itertools.count()))
+        return list(map(input_positions.__getitem__, items))
+    return [input_positions.setdefault(item, len(input_positions)) for item in items]
 
 
 def _locate(

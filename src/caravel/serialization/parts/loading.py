@@ -80,7 +80,7 @@ class ItemLoader:
         view = self._views[position]
         if not has_parts(view):
             return None
-        part: Any = find_part(lambda start, stop: view[start:stop], key_id)
+        part: Any = find_part(view, key_id)
         if part is None:
             return None
         # Two selections are two objects, and a read-only view forces a copy.

@@ -1,6 +1,8 @@
 """Serializes each item of an output separately. Which parts it has depends on the value alone."""
 
-from collections.abc import Iterable
+import contextlib
+import sys
+from collections.abc import Collection, Iterable
 from typing import Any
 
 import msgspec
@@ -10,6 +12,7 @@ from caravel.protocol.output_forms import ItemReaders
 from caravel.protocol.output_parts import (
     DICT_KIND,
     LIST_KIND,
+    OBJECT_KIND,
     TUPLE_KIND,
     UNKNOWN_KEY_ID,
     PartSummary,
@@ -17,13 +20,19 @@ from caravel.protocol.output_parts import (
 )
 from caravel.protocol.structs import Record
 from caravel.serialization import values
+from caravel.serialization.adapters.registry import has_trait
+from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 from caravel.serialization.parts.keys import compute_key_id
 from caravel.serialization.pickling.mutability import is_mutable
 from caravel.serialization.randomness.generators import is_generator_type
 from caravel.serialization.task_outputs.output_pickler import OutputPickler
+from caravel.serialization.user_classes.classes import get_package_name
 from caravel.serialization.values import Segments
 
 _KINDS: dict[type, bytes] = {list: LIST_KIND, tuple: TUPLE_KIND, dict: DICT_KIND}
+# An output with more items than these limits is split only if tasks take a quarter of them.
+_MIN_ITEM_LIMIT, _MIN_OBJECT_ITEM_LIMIT, _MAX_ITEMS_PER_TAKEN_ITEM = 4096, 64, 4
+_MIN_SPLIT_OBJECT_SIZE = 16 * KIB
 _ENTRY_SIZE = 32
 _MIN_SPLIT_SIZE = 2 * KIB  # A smaller output moves whole as fast, and may then fit in its commit.
 # Each part has a copy of what its item shares with others. From this size on, that is limited.
@@ -60,6 +69,9 @@ class SplitValue:
         self._owner_ids: set[int] = set()
         self._content = _SplitContent(kind, list(key_ids), [])
         self._is_detached = is_detached
+        self._array_type = getattr(sys.modules.get("numpy"), "ndarray", None)
+        if self._array_type is not None:
+            self._serialize_array = values.import_array_parts().serialize_array
 
     @property
     def chunks(self) -> list[bytes]:
@@ -67,9 +79,8 @@ class SplitValue:
 
     def add_item(self, item: Any, format_version: int) -> int:
         """Return the size of its part."""
-        is_array = type(item).__name__ == "ndarray" and type(item).__module__ == "numpy"
-        if is_array:
-            if (segments := values.import_array_parts().serialize_array(item)) is not None:
+        if type(item) is self._array_type:
+            if (segments := self._serialize_array(item)) is not None:
                 self.arrays.append(item)
                 owner = item.base if type(item.base) is type(item) else item
                 if id(owner) not in self._owner_ids:
@@ -113,6 +124,9 @@ def _build_segments(
     parts: list[Segments] = []
     offset = 0
     for part in content.parts:
+        if not (part.buffer_count or part.is_pickle):
+            parts.append([part.data])
+            continue
         own_buffers = buffers[offset : offset + part.buffer_count]
         offset += part.buffer_count
         if part.is_pickle:
@@ -124,27 +138,65 @@ def _build_segments(
 
 def split_items(value: Any, format_version: int, readers: ItemReaders) -> SplitValue | None:
     """Return None if `value` stays whole."""
-    if (kind := _KINDS.get(type(value))) is None or not 1 < len(value) <= readers.max_item_count:
+    max_count = _MAX_ITEMS_PER_TAKEN_ITEM * readers.item_count
+    if (kind := _KINDS.get(type(value))) is None:
+        keys = _list_object_keys(value) if readers.are_all_readers else ()
+        if 1 < len(keys) <= max(max_count, _MIN_OBJECT_ITEM_LIMIT):
+            with contextlib.suppress(Exception):  # Only a reader of that item should fail.
+                return _split_object(value, keys, format_version)
+        return None
+    if not 1 < len(value) <= max(max_count, _MIN_ITEM_LIMIT):
         return None
     if kind == DICT_KIND:
         keys, items = zip(*value.copy().items(), strict=True)
-        key_ids = [UNKNOWN_KEY_ID if x is None else x for x in map(compute_key_id, keys)]
-        split = SplitValue(kind, [*key_ids, UNKNOWN_KEY_ID], readers.are_all_readers)
+        split = SplitValue(kind, [*_list_key_ids(keys), UNKNOWN_KEY_ID], readers.are_all_readers)
         items = (*items, list(keys))
     else:
         items = tuple(value)
         split = SplitValue(kind, range(len(items)), readers.are_all_readers)
-    size, max_size = _ENTRY_SIZE * len(items), 0
+    size = _add_items(split, value, items, format_version)
+    if not size or size + _ENTRY_SIZE * len(items) < _MIN_SPLIT_SIZE:
+        return None
+    return None if not readers.are_all_readers and _has_shared_objects(value, split) else split
+
+
+def _list_key_ids(keys: Iterable[object]) -> list[int]:
+    return [UNKNOWN_KEY_ID if key_id is None else key_id for key_id in map(compute_key_id, keys)]
+
+
+def _list_object_keys(value: Any) -> Collection[Any]:
+    """Return none unless indexing `value` is known to be cheap and to have no effect."""
+    cls = type(value)
+    owner = next((base for base in cls.__mro__ if "__getitem__" in vars(base)), object)
+    is_library_method = get_module_kind(owner.__module__) is ModuleKind.INSTALLED
+    if owner not in _KINDS and not (
+        is_library_method and (has_trait(cls, "indexed") or get_package_name(owner) == "numpy")
+    ):
+        return ()
+    if hasattr(cls, "keys") and not isinstance(value, list | tuple):
+        return value.keys()  # type: ignore[no-any-return]
+    return range(len(value)) if owner in _KINDS or getattr(value, "ndim", 0) > 1 else ()
+
+
+def _split_object(value: Any, keys: Collection[Any], format_version: int) -> SplitValue | None:
+    """Its items cannot rebuild it, so its first part is all of it, for any other key."""
+    split = SplitValue(OBJECT_KIND, [UNKNOWN_KEY_ID, *_list_key_ids(keys)], is_detached=True)
+    if split.add_item(value, format_version) < _MIN_SPLIT_OBJECT_SIZE:
+        return None
+    return split if _add_items(split, value, map(value.__getitem__, keys), format_version) else None
+
+
+def _add_items(split: SplitValue, value: object, items: Iterable[Any], format_version: int) -> int:
+    """Return their size, or 0 if `value` must stay whole."""
+    size = max_size = 0
     for item in items:
         size += split.add_item(item, format_version)
         if size > _MIN_CHECKED_SIZE and size > _MAX_GROWTH_FACTOR * split.memory_size:
             max_size = max_size or _MAX_GROWTH_FACTOR * _measure_value(value, format_version)
             if size > max_size:
-                return None
+                return 0
     # Only a load of the whole output finds the generators that several of its items hold.
-    if size < _MIN_SPLIT_SIZE or any(map(is_generator_type, split.object_types)):
-        return None
-    return None if not readers.are_all_readers and _has_shared_objects(value, split) else split
+    return 0 if any(map(is_generator_type, split.object_types)) else size
 
 
 def _measure_value(value: object, format_version: int) -> int:

@@ -132,29 +132,34 @@ def _find_parts(sources: Sequence[_Source]) -> list[Segment]:
     """A part that is absent or damaged is empty. Its reader then fetches the whole output."""
     parts: list[Segment] = []
     for content, root, key_id in sources:
-        part = None
         try:
-            if isinstance(content, Buffer) and content.path is not None:
-                part = _read_part(content.path, content.size, key_id, root)
-            elif content is not None:
-                view = memoryview(content) if isinstance(content, bytes) else content.map_view()
-                part = find_part(lambda start, stop, view=view: view[start:stop], key_id, root)  # type: ignore[misc]
+            if not isinstance(content, Buffer):
+                part = content and find_part(content, key_id, root)
+            elif content.path is None:
+                part = find_part(content.map_view(), key_id, root)
+            else:
+                with contextlib.closing(_SpillFile(content.path, content.size)) as file:
+                    part = find_part(file, key_id, root)
         except (OSError, struct.error, IndexError, TypeError) as error:
             logger.warning("cannot read the part of key_id=%s: %r", key_id, error)
+            part = None
         parts.append(part or b"")
     return parts
 
 
-def _read_part(path: str, size: int, key_id: int, root: int) -> Segment | None:
-    descriptor = open_without_symlink(path, os.O_RDONLY)
+class _SpillFile:
+    """Implements `OutputBytes`. A damaged table may have any bounds."""
 
-    def read_range(start: int, stop: int) -> bytes:
-        return os.pread(descriptor, stop - start, start) if stop <= size else b""
+    def __init__(self, path: str, size: int) -> None:
+        self._descriptor = open_without_symlink(path, os.O_RDONLY)
+        self._size = size
 
-    try:
-        return find_part(read_range, key_id, root)
-    finally:
-        os.close(descriptor)
+    def __getitem__(self, bounds: slice) -> bytes:
+        start, stop, _ = bounds.indices(self._size)
+        return os.pread(self._descriptor, stop - start, start)
+
+    def close(self) -> None:
+        os.close(self._descriptor)
 
 
 def _write_segments(segments: list[Segment], buffer: Buffer, arena_descriptor: int) -> bytes:

@@ -141,7 +141,7 @@ class PartFetcher:
                 whole_positions.add(position)
                 continue
             holder, key_id = output.holder, key_ids[index]
-            size = parts.sizes.get(key_id) or output.size // parts.part_count
+            size = parts.estimate_size(key_id, output.size)
             if stored := get_object((run_id, output.task_index, output.digest)):
                 # An executor maps the output, and reads only its part. A spill file is first read
                 # whole, for its digest.

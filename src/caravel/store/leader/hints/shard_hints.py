@@ -8,6 +8,7 @@ from caravel.protocol import limits
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.item_selections import has_selections
 from caravel.protocol.placement import (
+    InputSummary,
     Load,
     TaskEstimate,
     TaskHandle,
@@ -15,7 +16,12 @@ from caravel.protocol.placement import (
     is_mostly_idle,
 )
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.read_sizes import get_read_inputs, list_read_inputs
+from caravel.protocol.read_sizes import (
+    MAX_SAMPLED_PART_COUNT,
+    get_read_inputs,
+    list_read_inputs,
+    renumber_parts,
+)
 from caravel.protocol.resources import Need
 from caravel.protocol.tasks import summarize_inputs
 from caravel.protocol.worker_messages import (
@@ -171,6 +177,7 @@ class ShardHints:
         # Otherwise the profile of a task without an output follows from `call`.
         has_task_hints = has_faults or can_spread or bool(hints.homes.collectors)
         previous_call, profile_index, groups = None, 0, hints.groups
+        exchange_call, inputs = None, list[InputSummary]()
         for handle in handles:
             index = handle.task_index
             handle.group_index, home = groups.group_indices[index], hints.homes.find_home(index)
@@ -194,8 +201,14 @@ class ShardHints:
             key = template_index, excluded_ids, group, is_connected, is_fan_out, *input_keys
             profile_index = handle.profile_index = profile_indices.setdefault(key, len(profiles))
             if profile_index == len(profiles):
-                references = list(filter(None, map(outputs.__getitem__, input_indices)))
-                inputs = summarize_inputs(list_read_inputs(index, arguments, references))
+                # The readers of one wide exchange are taken to read equally many bytes.
+                is_exchange = is_selecting and len(input_indices) > MAX_SAMPLED_PART_COUNT
+                if is_exchange and call[:2] == exchange_call:
+                    inputs = renumber_parts(inputs, index)
+                else:
+                    references = list(filter(None, map(outputs.__getitem__, input_indices)))
+                    inputs = summarize_inputs(list_read_inputs(index, arguments, references))
+                    exchange_call = call[:2] if is_exchange else None
                 profile = hints.build_profile(index, inputs, group)
                 profile.has_connected_holder, profile.is_fan_out = bool(is_connected), is_fan_out
                 profiles.append(profile)
