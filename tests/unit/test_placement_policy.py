@@ -98,6 +98,16 @@ def test_task_leaves_its_home_only_for_more_than_its_transfers_cost(
     assert count_assignments(profile, loads) == expected_counts
 
 
+@pytest.mark.parametrize(("slot_count", "expected_counts"), [(8, [1, 0]), (2, [0, 1])])
+def test_task_that_leaves_a_large_home_pays_for_a_whole_shared_input(slot_count, expected_counts):
+    profile = TaskProfile(0.4, 0, [InputSummary(0, "a", 50_000_000, 40)], group=GroupHint("a"))
+    loads = [build_load("a", 0.35), build_load("b")]
+    candidates = [Candidate(load, URGENCY_KEY, is_owner=load is loads[0]) for load in loads]
+    cost_model = build_cost_model(LINK_RATE, 0.005, slot_count=slot_count)
+    assign_handles([TaskHandle(0, 1)], [profile], candidates, candidates[0], cost_model)
+    assert [len(candidate.handles) for candidate in candidates] == expected_counts
+
+
 def build_partly_busy_load(worker_id, busy_count, remaining_s=0.2):
     return Load(worker_id, 8, GIB, [0.0] * (8 - busy_count) + [remaining_s] * busy_count)
 

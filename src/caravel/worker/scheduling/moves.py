@@ -24,8 +24,9 @@ from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.memory import BUDGET_SHARE
 from caravel.worker.scheduling.placement import Placer, build_profile
 from caravel.worker.scheduling.policy import (
+    RETURN_WEIGHT,
     Candidate,
-    compute_return_weight,
+    compute_split_factor,
 )
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import (
@@ -184,7 +185,8 @@ class TaskMover:
             ]
         )
         joined_size = 0.0 if self._is_unbound(task) else task.spec.group.joined_size
-        return LINK_WEIGHT * size + compute_return_weight(self._state.slot_count) * joined_size
+        return_weight = compute_split_factor(self._state.slot_count) * RETURN_WEIGHT
+        return LINK_WEIGHT * size + return_weight * joined_size
 
     def _move_deferred_tasks(self, run: LocalRun, loads: list[Load]) -> None:
         for peer in self._placer.list_candidates(run, loads, run.urgency_key):

@@ -32,9 +32,8 @@ MIN_JOIN_INPUT_SIZE = MIB
 MAX_ASSUMED_JOIN_SIZE = GIB
 # The arena of a recent collector has resident pages, which fill faster than fresh ones.
 RESIDENT_TRANSFER_SHARE = 0.75
-# A task that leaves its home costs this many transfers of the output that its chain returns, per
-# slot of a worker. So a worker that is too small for a whole group shares it sooner.
-RETURN_WEIGHT_PER_SLOT = 4
+# A task that leaves its home costs this many transfers of the output that its chain returns.
+RETURN_WEIGHT = 32
 # A worker that is not slow measures a lower share of the usual rate only behind busy sources.
 MIN_LINK_RATE_SHARE = 0.4
 SPILL_BYTES_PER_S = 1e8
@@ -47,11 +46,12 @@ MIN_SLOT_TIME_S = 0.0001
 class CostModel(NamedTuple):
     link_rate: float  # Bytes per second, for a candidate that has not measured its own.
     move_s: float
-    return_weight: float
+    # Scales the costs of splitting a group, so that a worker too small for one shares it sooner.
+    split_factor: float
 
 
-def compute_return_weight(slot_count: int) -> float:
-    return RETURN_WEIGHT_PER_SLOT * min(slot_count, MAX_GROUP_WIDTH)
+def compute_split_factor(slot_count: int) -> float:
+    return min(slot_count / MAX_GROUP_WIDTH, 1.0)
 
 
 def build_cost_model(
@@ -62,7 +62,7 @@ def build_cost_model(
 ) -> CostModel:
     start_s = START_DELAY_FACTOR * max(start_delay_s - USUAL_START_DELAY_S, 0)
     move_s = MOVE_COST_FACTOR * commit_latency_s + start_s
-    return CostModel(link_rate, move_s, compute_return_weight(slot_count))
+    return CostModel(link_rate, move_s, compute_split_factor(slot_count))
 
 
 def count_slots(cpu_count: int, memory_size: int, slot_count: int, memory_limit: int) -> int:
@@ -165,7 +165,8 @@ class Candidate:
         for item in profile.inputs:
             if self._lacks_input(item):
                 missing_size += item.size
-                charged_size += item.size / max(task_count, min(item.reader_count, 2))
+                factor = cost_model.split_factor if home and item.reader_count > 1 else 1.0
+                charged_size += factor * item.size / task_count
         if is_home and profile.group.collected_size:
             missing_size, backlog_s = max(missing_size - profile.group.collected_size, 0), 0.0
         cost_s = self._estimate_mean_wait_s(profile, task_count)
@@ -173,7 +174,7 @@ class Candidate:
             cost_s = max(cost_s, backlog_s + missing_size / rate)
             cost_s += (missing_size if is_home else LINK_WEIGHT * charged_size) / rate
         if home and not is_home:
-            cost_s += cost_model.return_weight * profile.group.joined_size / rate
+            cost_s += cost_model.split_factor * RETURN_WEIGHT * profile.group.joined_size / rate
         if profile.is_fan_out or profile.group.saved_size:
             cost_s += self.upload_s
         if load.is_slow:
