@@ -5,7 +5,6 @@ objects before it entered the block.
 """
 
 import contextlib
-from collections.abc import Iterator
 from typing import Protocol
 
 from caravel.serialization.adapters.registry import list_active_adapters
@@ -35,11 +34,12 @@ class TaskModes:
 task_modes = TaskModes()
 
 
-@contextlib.contextmanager
-def suspend_modes() -> Iterator[None]:
-    """Enclose a load in a client."""
+def suspend_modes() -> contextlib.AbstractContextManager[object]:
+    """Call this in the `with` statement around a load in a client."""
+    functions = [item.suspend_modes for item in list_active_adapters() if item.suspend_modes]
+    if not functions:
+        return contextlib.nullcontext()
     with contextlib.ExitStack() as stack:
-        for adapter in list_active_adapters():
-            if adapter.suspend_modes:
-                stack.enter_context(adapter.suspend_modes())
-        yield
+        for function in functions:
+            stack.enter_context(function())
+        return stack.pop_all()
