@@ -69,12 +69,16 @@ the function's tasks follow each other, and sends them only to an executor that 
 | The worker reads the IDs from the function's blob, or from a stored list | A user could name a blob that the leader has not checked, and so read another user's |
 | Keep the pins until the run ends | A sweep would pin the arrays of all its states |
 
+The client's first `bind` was quadratic too: each protection read the mappings, to find a GPU's driver, which took 2 to 3.5 s of 10 to 13 s. It now reads only the descriptors.
+A list of instances was also joined into one buffer four times, for 2 s, before it turned out not to be plain data.
+
 A function with under 8 literals or 16 tasks has no list, since that would make its plan larger. A task that returns a graph offers the listed literals to the store again.
 
 ## Reporting
 
 The worker subtracts the time at which it sent a task from the time at which the function started. So `load` includes a setup function that the executor
 began before the task arrived, and costs the executor nothing. Below 1 ms it is not recorded.
+A map's last task only queues behind those that fetch and load the model, so a run of 8 s was still reported as a wait for a slot. The finding now says which share of a wait that was.
 
 ## One model for many runs
 

@@ -44,6 +44,12 @@ def test_report_names_the_functions_and_the_users_behind_a_wait():
     ]
 
 
+def test_wait_behind_a_task_that_loads_a_model_is_named():
+    first_task = replace(build_task(0, [], 80, 81, 81), fetch_s=50, load_s=30)
+    report = build_report([first_task, build_task(1, [], 81, 82, 82)])
+    assert "100% of it while other tasks of the run fetched or loaded" in report.findings[1]
+
+
 @pytest.mark.parametrize("slot_count", [0, 2])
 def test_wide_run_waits_for_itself_and_is_bound_by_its_work(slot_count):
     report = build_report(build_fan_out({"a": [1] * 10, "b": [1] * 10}), slot_count=slot_count)

@@ -123,6 +123,9 @@ def build_time_report(
     descriptions = _PHASE_DESCRIPTIONS.copy()
     if any(tasks[index].max_concurrency for index in path.task_indices):
         descriptions["queue"] = "waiting because of max_concurrency, or for a slot or an executor"
+    if (share := _measure_loading_share(tasks, select_wait_times(path))) >= 0.5:
+        text = f", {share:.0%} of it while other tasks of the run fetched or loaded code and inputs"
+        descriptions["queue"] += text
     report.findings = [
         _describe_duration(report, info, bound_text),
         *_list_causes(report, descriptions),
@@ -173,6 +176,19 @@ def _count_held_slots(
     )
     counts = itertools.accumulate((count for _, count in changes), initial=0)
     return [change_time for change_time, _ in changes], list(counts)
+
+
+def _measure_loading_share(tasks: Sequence[TaskInfo], times: list[float]) -> float:
+    """Return the share of the sorted `times` at which a task fetched or loaded, and none ran."""
+    loading_indices, running_indices = set[int](), set[int]()
+    for task in tasks:
+        if (started_at := task.started_at) is not None:
+            loading_at = started_at - (task.load_s or 0.0) - (task.fetch_s or 0.0)
+            ends = loading_at, started_at, started_at + (get_execution_time(task) or 0.0)
+            first_index, start_index, stop_index = (bisect.bisect(times, end) for end in ends)
+            loading_indices.update(range(first_index, start_index))
+            running_indices.update(range(start_index, stop_index))
+    return len(loading_indices - running_indices) / max(len(times), 1)
 
 
 def _sum_worker_times(tasks: Sequence[TaskInfo]) -> dict[WorkerId, float]:

@@ -42,9 +42,9 @@ class CollectionCopy:
         self.references = ReferenceCollector()
         # With another thread, the first snapshot detects a change during the pickle.
         snapshot = StateSnapshot([collection]) if has_other_threads() else None
-        self.buffer = copy_buffer(
-            memoryview(b"".join(serialize_value(collection, self.references)))
-        )
+        segments = serialize_value(collection, self.references)
+        # Other data is pickled with its function, so its copy would never be used.
+        self.buffer = copy_buffer(memoryview(b"".join(segments if self.is_plain_data() else ())))
         snapshot = snapshot or StateSnapshot([collection])
         self.mutable_ids = snapshot.mutable_ids
         self.monitor = ChangeMonitor(snapshot)

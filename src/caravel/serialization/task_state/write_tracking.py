@@ -99,17 +99,20 @@ def is_anonymous_range(start: int, stop: int) -> bool:
 def _has_pinned_pages() -> bool:
     """A write to a pinned page causes no fault. `VmPin` may omit those of CUDA and io_uring."""
     try:
-        with open("/proc/self/status", "rb") as status, open("/proc/self/maps", "rb") as maps:
-            if _PINNED_SIZE.search(status.read()) or b"/dev/nvidia" in maps.read():
+        with open("/proc/self/status", "rb") as status:
+            if _PINNED_SIZE.search(status.read()):
                 return True
-        return any(map(_has_registered_buffers, os.listdir("/proc/self/fd")))
+        return any(map(_may_pin_pages, os.listdir("/proc/self/fd")))
     except OSError:
         return True
 
 
-def _has_registered_buffers(descriptor_name: str) -> bool:
+def _may_pin_pages(descriptor_name: str) -> bool:
+    """The mappings would show a GPU's driver too, but each protected range adds to them."""
     with contextlib.suppress(FileNotFoundError):  # It has been closed.
-        if os.readlink(f"/proc/self/fd/{descriptor_name}") == "anon_inode:[io_uring]":
+        if (target := os.readlink(f"/proc/self/fd/{descriptor_name}")).startswith("/dev/nvidia"):
+            return True
+        if target == "anon_inode:[io_uring]":
             with open(f"/proc/self/fdinfo/{descriptor_name}", "rb") as file:
                 return b"UserBufs:\t0\n" not in file.read()
     return False
