@@ -12,6 +12,7 @@ from tests.simulation.lineage_scenario import simulate_lineages
 from tests.simulation.lowered_limits import simulate_lowered_limits
 from tests.simulation.pool_scenario import simulate_pools
 from tests.simulation.raft_scenario import simulate_raft
+from tests.simulation.stripe_scenario import simulate_stripes
 from tests.simulation.system_scenario import simulate_system
 
 SCENARIOS = {
@@ -21,6 +22,7 @@ SCENARIOS = {
     "limited": functools.partial(simulate_system, is_dynamic=True, has_limits=True),
     "lineages": simulate_lineages,
     "pools": simulate_pools,
+    "stripes": simulate_stripes,
 }
 ALL_SCENARIOS = SCENARIOS | {"lowered": simulate_lowered_limits}  # It has tests of its own.
 MAX_TRACEBACK_COUNT = 2
