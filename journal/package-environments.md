@@ -37,6 +37,7 @@ only the version can be compared, since the client may have another platform.
 
 A worker proposes its resolution with `LockPackages`. The first that agrees with the run's pinned versions wins, and the
 reply has the winner. A reused run's lock that lacks a new task's package is extended by the same command.
+So is the lock of a second pool with other builds, which starts with the first lock's versions of the `requirements`.
 
 uv's cache is per build. A shared one would save downloads, but its size cannot be attributed to environments.
 

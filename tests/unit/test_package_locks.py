@@ -7,14 +7,19 @@ import pytest
 
 from caravel.executor.isolation import build_installer_command, build_isolated_command
 from caravel.protocol.errors import IncompatibleVersionError, InvalidArgumentError
+from caravel.protocol.identifiers import generate_run_id
 from caravel.protocol.package_locks import (
     complete_lock,
     find_lock_conflict,
     is_lock_complete,
     parse_requirements,
 )
-from caravel.protocol.worker_messages import Register
+from caravel.protocol.worker_messages import LockPackages, Register
 from caravel.store.leader.package_selection import select_run_versions
+from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.record import RunHeader
+from caravel.store.runs.table import RunTable
+from tests.run_driver import build_plan, build_template
 
 
 def test_requirements_have_one_canonical_form():
@@ -67,6 +72,27 @@ def test_lock_keeps_the_runs_builds_and_a_reused_lock():
     assert is_lock_complete(complete_lock(run_text, reused_lock, "a==1.0 b==2.1 c==3"), run_text)
     assert find_lock_conflict(reused_lock, run_text) is None
     assert find_lock_conflict(reused_lock, "c==3.1#b12") == "c 3.1 (was 3)"
+
+
+def test_pools_of_one_run_agree_on_the_required_packages():
+    texts = ["torch==2.1+cpu", "torch==2.1+cu1", "torch==2.1+cpu"]
+    templates = [
+        build_template(pool=f"p{index}", package_versions=text, package_requirements=("bands",))
+        for index, text in enumerate(texts)
+    ]
+    table, run_id = RunTable(ApplyContext(lambda *_: True)), generate_run_id(0)
+    table.add_run(RunHeader(run_id, None, "user", 0), build_plan([[], [], []], templates))
+
+    def propose_lock(task_index, text):
+        table.apply_command(LockPackages("worker", 0, run_id, task_index, text))
+        return table.context.outbox.pop()[1].locked_packages[1]
+
+    cpu_lock, gpu_lock = "bands==1 torch==2.1+cpu", "bands==1 cuda==1 torch==2.1+cu1"
+    assert propose_lock(0, cpu_lock) == propose_lock(2, "bands==2 torch==2.1+cpu") == cpu_lock
+    assert propose_lock(1, "bands==2 cuda==1 torch==2.1+cu1") == "bands==1"
+    assert propose_lock(1, gpu_lock) == gpu_lock
+    locks = [template.package_lock for template in table.runs[run_id].templates]
+    assert locks == [cpu_lock, gpu_lock, cpu_lock]
 
 
 def build_worker(versions, installs_packages):
