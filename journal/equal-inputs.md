@@ -30,6 +30,7 @@ Lists of instances, dicts and sets of strings, Shapely geometries and a fitted f
 **Dataframes.** Every read of a frame counted as a change: it fills `_cache` in indexes, blocks and arrays, `_sindex`, and four native fields of the block manager.
 An executor now fills two of those before its snapshot, and empties the others before each comparison. Ignoring the caches instead would have let a task change what one holds.
 For 50,000 rows, a comparison takes 1 ms, and a load 10 to 25 ms, or 80 to 240 ms with geometries. An index builds its hash table again in each task that looks up a label.
+80 lookups in such a GeoDataFrame, on two slots, took 2.3, 2.1 and 2.3 s before, and alternately 0.7, 0.7 and 1.4 s now.
 
 **The comparison itself** was then most of the time of the table as a global: 200 binds and 200 tasks each visited its 100,000 containers. CPU time on a saturated machine:
 
@@ -144,4 +145,5 @@ The mean of a chunked array in memory, on two workers. One run before the change
 The guess was that the replicas are the problem, but the client alone was the longest phase. It now hashes large literals in up to eight threads, and finds equal ones by XXH3.
 That took the whole from 2.42 and 2.51 s to 2.13 and 2.16 s. Copying into huge pages, as NumPy does, took it to 1.96, 2.08 and 2.13 s: a gain within the noise, although
 the copy of 60 MB fell from 35 to 16 ms. Hashing, syncing two copies and computing in sequence takes 1.0 to 1.2 s.
+On three cores of a saturated machine it takes 2.2 times that sequence. Of its 6.5 CPU seconds, the replicas' blob processes have 4, the client 1.4 and the workers 0.9.
 The three phases still follow each other. Uploading while compiling would overlap the first two. The store cannot be bypassed, since a saved run must outlive its client.
