@@ -68,6 +68,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [store-history](store-history.md): Finished runs in SQLite.
 - [log-replay](log-replay.md): Replay under changed limits.
 - [results-across-shards](results-across-shards.md): Saving a large result on all shards, and the pins that keep it.
+- [bucket-transfers](bucket-transfers.md): Pooled, parallel and hedged requests to a bucket, beside store disks.
 - [saving-outputs](saving-outputs.md): Uploads that do not delay commits. *Partly superseded* by results-across-shards.
 - [durable-blobs](durable-blobs.md): Saving and collecting blobs. *Partly superseded* by saving-outputs.
 - [leader-balance](leader-balance.md): Spreading leaders over machines.
@@ -75,6 +76,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 ## Faults
 
 - [planned-recovery](planned-recovery.md): One plan for all lost and evicted outputs, copies that bound a lineage, and the silent loss of many machines.
+- [stalled-steps](stalled-steps.md): Fetches, reads and uploads that trickle, and a drain within a spot machine's notice.
 - [immediate-restores](immediate-restores.md): Restoring a lost worker's lineage at once, or keeping second copies. *Partly superseded* by planned-recovery.
 - [stalls-after-faults](stalls-after-faults.md): Sound runs that a fault stalled, and time bounds for the checks.
 - [recovery](recovery.md): Lost outputs, retries and faulty workers.
