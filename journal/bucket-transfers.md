@@ -20,7 +20,7 @@ Three alternating rounds, in seconds. Requests are for two maps and two large re
 | 2.6 MB beside the map | 0.27, 1.70, 0.31 | 0.28, 0.44, 0.58 | 0.16, 0.24, 0.29 | |
 | Connections | 320 | 106-120 | | |
 | LIST requests | 730-977 | 263-265, one per deletion | | |
-| Reading the map, with 0.3% of the requests stalled and 1% refused | 15.8 | 2.1, 2.1 | | |
+| Reading the map, with 0.3% of the requests stalled and 1% refused | 15.8, 16.7 | Median 2.3, slowest of four 2.4 | | |
 
 **The map did not gain.** It was 1 to 6% slower. We take the three cores for its limit, but did not profile it. On links of 15 MB/s, in one run beside two other
 benchmarks, it took 4.95 s against a limit of 3.3 s, and its read 6.2 s against 4.4 s. Whether it fills links of 300 MB/s needs separate machines.
@@ -36,7 +36,7 @@ The changes were measured together. The last column is the row above that only t
 | A window of 32 ranges instead of 8 | Reading ahead on the replica needs a cache. | 4.3 to 2.9 s |
 | A writer tells one replica the key, which tells the others | A listing at each commit costs three requests. A key in the log would also spare the first read after a restart, but grows each commit. | No LIST per read |
 | One replica deletes, by index, and the others poll its swept epoch | Leadership is not known in the blob process, and a leader can lack access to the bucket. | A third of the listings |
-| A late request is sent again, while the first continues | A short timeout fails every request on a slow bucket (N12, N242). | 15.8 to 2.1 s |
+| A late request is sent again, while the first continues | A short timeout fails every request on a slow bucket (N12, N242). | 16 to 2.3 s |
 
 A replica's own multipart uploads use the same code. That removed its second checksum class and its timeout of 5 minutes for repeats.
 
