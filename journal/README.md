@@ -103,6 +103,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 
 ## Code and values
 
+- [library-adapters](library-adapters.md): One adapter for each library, the table of stored names, and why the core is still large.
 - [modules-by-value](modules-by-value.md): Sending local modules without running their top levels.
 - [refusing-heuristics](refusing-heuristics.md): The five rules for users' code, and the guards that refuse instead of guessing.
 - [consistency-across-runs](consistency-across-runs.md): Seeds, checkpoints and package builds under `reuse=` and `retry`.
