@@ -2,8 +2,8 @@
 
 ## Problem
 
-Knowledge of libraries had no boundary. A scan of strings and imports found a library other than NumPy in about 90 files of `serialization/`, `executor/` and `graph/`.
-PyTorch was in 21 of them, and a reducer could be in any of 11 tables. `serialization/` had 25,584 lines, and 70 modules at its top level.
+Knowledge of libraries had no boundary. A scan of strings and imports found a library other than NumPy in 79 files of `serialization/`, `executor/` and `graph/`.
+PyTorch was in 24 of them, and a reducer could be in any of 11 tables. `serialization/` had 25,584 lines, and 70 modules at its top level.
 Moving code was dangerous, since a pickle names the module of each function that it calls, and that name is part of an output's digest.
 
 ## Stored names
