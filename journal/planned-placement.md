@@ -106,6 +106,6 @@ A fifth of the slots are free, but they are scattered, and a group needs eight o
 **Montage still moves 52 MB per task,** against 51 before and the model's 32. With runs of up to 2,400 tasks on 250 workers, its mean slowdown is 3.14 against 3.67, and the mix has
 1.77 / 3.79 against 2.01 / 4.68. Its groups run in up to eight waves, so their tasks probably leave one by one; that was not traced. Counting a group's unready tasks only after
 its ready ones are placed changed nothing (3.18; 51 MB). **Charging a leaving task the whole of a shared input, instead of half, helps:** Montage has 2.93 and 38 MB, and that mix 1.71 / 3.64.
-Without Montage it is neutral (1.58 / 3.32; 3.2). It has only been simulated, so it is in `whole-shared-inputs.patch`, to be measured on 1,000 workers.
+Without Montage it is neutral (1.58 / 3.32; 3.2). It was [adopted](slot-waits.md#three-fixes) after a simulation of 1,000 workers.
 
 A stencil of 50 stages over 32 tiles of 8 MB, on 16 workers of four slots, uses 8 to 10 workers and takes 14.0 s, for 12.5 s of sleeps in sequence.

@@ -89,7 +89,7 @@ Its longest path is 1.55 s, and its limit about 3.6 s. So the limit's own p99 sl
 ## What stands in the way, in the order to try
 
 1. **One blob is saved through one chain of replicas.** 60 MB take 1.1 s, where the link needs 0.2. That is 0.6 of Seismology's slowdown, and why saving takes 0.8 to 1.1 s in the slowest 2%, against a target of 1 s. Stripes over several shards are untried.
-2. **Waiting for slots.** Suspension gains 0.07 to 0.10 at p50 in the model, and exact loads 0.04 in the simulator, so neither closes it. Measure the executors' share first. Narrower groups for small, urgent runs are untried.
+2. **Waiting for slots.** Suspension gains 0.07 to 0.10 at p50 in the model, and exact loads 0.04 in the simulator, so neither closes it. [Neither do narrower groups or other orders](slot-waits.md).
 3. **A join of 1 GB runs at the rate of one link,** and the collector is rarely among the fastest. In the model, sampling from the fastest machines gains only if some are much faster. Without windows such a join was [14% faster](real-payloads-on-machines.md).
 4. **`rasters` has fetches of 8 and 14 s in two small shuffles,** which were not traced.
 5. The client's part rose from 0.14 to 0.21 s. The [partition](graph-partition.md) explains under 0.01 s of that on the mean run; the rest was not traced.
