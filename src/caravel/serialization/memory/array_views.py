@@ -5,12 +5,12 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
-from numpy.lib.stride_tricks import as_strided
 
 from caravel.protocol.limits import KIB
 from caravel.protocol.stored_names import keep_stored_names
 from caravel.serialization.memory.array_memory import Array, build_view, is_writable_map
 from caravel.serialization.memory.arrays import get_dtype_code, reduce_array
+from caravel.serialization.memory.distinct_items import merge_axes, view_distinct_items
 from caravel.serialization.pickling.columns import Reduction
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.live_state import active
@@ -28,7 +28,7 @@ def reduce_overlapping_view(
     """
     if view.nbytes < MIN_SAVED_SIZE or view.dtype.hasobject or is_writable_map(view):
         return NotImplemented
-    _, lengths, placements = _merge_axes(view)
+    _, lengths, placements = merge_axes(view)
     if (view.size - math.prod(lengths)) * view.itemsize < MIN_SAVED_SIZE:
         return NotImplemented
     base = np.ascontiguousarray(view_distinct_items(view))
@@ -46,44 +46,11 @@ def reduce_overlapping_view(
     return build_view, (base_reduction, *layout, False)
 
 
-def view_distinct_items(view: Array) -> Array:
-    """Return a view of the same elements, without the repeats that whole axes cause."""
-    strides, lengths, _ = _merge_axes(view)
-    ascending_view = view[tuple(slice(None, None, -1 if x < 0 else 1) for x in view.strides)]
-    # `as_strided` fails for a dtype that the array interface cannot describe.
-    items = as_strided(ascending_view.view(f"V{view.itemsize}"), lengths[::-1], strides[::-1])
-    return items.view(view.dtype)
-
-
 def build_overlapping_view(base: Array, offset: int, dtype: Any, shape: Any, strides: Any) -> Array:
     """Stored pickles call this by name."""
     if active.state:  # `ufunc.at` writes even to a read-only array.
         shared_state.guarded_views.append(base)
     return build_view(base, offset, dtype, shape, strides, False)
-
-
-def _merge_axes(view: Array) -> tuple[list[int], list[int], dict[int, tuple[int, int]]]:
-    """Return the strides and lengths of a base's axes, innermost first, that covers `view`.
-
-    The third item has, by each axis of `view` that advances, its axis of the base and its step.
-    """
-    strides: list[int] = []
-    lengths: list[int] = []
-    placements = {}
-    axes = [axis for axis, length in enumerate(view.shape) if length > 1 and view.strides[axis]]
-    for axis in sorted(axes, key=lambda axis: abs(view.strides[axis])):
-        stride, length = abs(view.strides[axis]), view.shape[axis]
-        for base_axis, base_stride in enumerate(strides):
-            step, excess = divmod(stride, base_stride)
-            if not excess and step < lengths[base_axis]:
-                lengths[base_axis] += step * (length - 1)
-                placements[axis] = base_axis, step
-                break
-        else:
-            placements[axis] = len(strides), 1
-            strides.append(stride)
-            lengths.append(length)
-    return strides, lengths, placements
 
 
 keep_stored_names(__name__)

@@ -100,7 +100,8 @@ def get_array_monitor(array: Any) -> ArrayMonitor:
         array = array.base
     array = sys.modules["numpy"].asarray(array)
     if not array.flags.forc and array.nbytes >= MIN_TRACKED_SIZE:  # It may be a rolling window.
-        from caravel.serialization.memory.array_views import view_distinct_items  # Imports NumPy.
+        # That module imports NumPy.
+        from caravel.serialization.memory.distinct_items import view_distinct_items
 
         array = view_distinct_items(array)
     if array.nbytes < MIN_TRACKED_SIZE or not array.flags.forc:
