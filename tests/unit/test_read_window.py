@@ -1,9 +1,11 @@
 """The reader's window, against a model of its link."""
 
 import asyncio
+import itertools
 
 import pytest
 
+from caravel.protocol.limits import BLOB_CHUNK_SIZE
 from caravel.store_client.blobs import read_window
 from caravel.store_client.blobs.read_window import PROBE_CHUNK_COUNT, ReadWindow
 from tests.blob_shard import run_in_event_loop
@@ -16,13 +18,15 @@ class Reader:
     def __init__(self):
         self.window, self.admitted_names, self.tasks = ReadWindow(), [], {}
 
-    async def start_chunks(self, run_id, count):
+    async def start_chunks(self, run_id, count, blob_name=""):
+        chunk_indices = itertools.count()
+
         async def hold_slot(name):
-            async with self.window.reserve_chunk(run_id):
+            async with self.window.reserve_chunk(run_id, chunk_indices):
                 self.admitted_names.append(name)
                 await asyncio.Event().wait()
 
-        for name in (f"{run_id}-{index}" for index in range(count)):
+        for name in (f"{run_id}{blob_name}-{index}" for index in range(count)):
             self.tasks[name] = asyncio.create_task(hold_slot(name))
         await asyncio.sleep(0)
 
@@ -45,10 +49,30 @@ async def test_window_fills_the_link_with_a_short_queue(round_trip_s, chunk_s, s
     window, path_count = reader.window, round_trip_s / chunk_s + 1
     for index in range(5000):
         latency_s = max(window.chunk_count, path_count) * chunk_s
-        window.record_latency(latency_s + slow_replica_s * (index % 3 == 2))
+        window.record_chunk(BLOB_CHUNK_SIZE, latency_s + slow_replica_s * (index % 3 == 2))
         counts.append(window.chunk_count)
     assert path_count <= min(counts[1000:])
     assert max(counts[1000:]) <= 2.5 * path_count + 8
+
+
+@run_in_event_loop
+async def test_short_chunk_does_not_make_slow_replicas_look_like_a_queue():
+    reader = Reader()
+    await reader.start_chunks("map", 10)
+    reader.window.record_chunk(100, 0.001)
+    for _ in range(1000):
+        reader.window.record_chunk(BLOB_CHUNK_SIZE, 0.05)
+    assert reader.window.chunk_count == read_window.MAX_CHUNK_COUNT
+
+
+@run_in_event_loop
+async def test_stripes_advance_together():
+    reader = Reader()
+    await reader.start_chunks("map", 8, "-first")
+    await reader.start_chunks("map", 8, "-second")
+    reader.tasks["map-first-0"].cancel()
+    await reader.wait_for_admissions(PROBE_CHUNK_COUNT + 1)
+    assert reader.admitted_names[-1] == "map-second-0"
 
 
 @run_in_event_loop

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import itertools
 import random
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
@@ -189,7 +190,9 @@ class BlobClient:
             download.list_links = functools.partial(self.list_links, shard_index)
             if is_pin_id(blob_id):
                 await link.connect(silence_timeout_s)  # A handshake needs no slot of the window.
-                download.reserve_link = functools.partial(self._read_window.reserve_chunk, run_id)
+                download.reserve_link = functools.partial(
+                    self._read_window.reserve_chunk, run_id, itertools.count()
+                )
             async with semaphore or contextlib.nullcontext():
                 return await download.read_blob(allocate)
 

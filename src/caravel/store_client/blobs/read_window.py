@@ -6,11 +6,13 @@ and so would the replies to the reader's submissions. See journal/striped-output
 
 import asyncio
 import contextlib
+import heapq
+import itertools
 import math
-from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 
 from caravel.protocol.identifiers import RunId
+from caravel.store_client.blobs.download import SizeRecorder
 
 # Chunks in flight together share the link, so only a small window shows the lowest latency.
 PROBE_CHUNK_COUNT = 2
@@ -32,38 +34,46 @@ class ReadWindow:
         self.chunk_count = PROBE_CHUNK_COUNT
         self._next_probe_time = -math.inf
         self._slots: set[asyncio.Future[None]] = set()
-        self._waiters: dict[RunId, deque[asyncio.Future[None]]] = {}  # The next turn comes first.
-        self._min_latency_s: float | None = None  # Since the last probe.
+        # A heap per run, by chunk index. The run of the next turn comes first.
+        self._waiters: dict[RunId, list[tuple[int, int, asyncio.Future[None]]]] = {}
+        self._sequence_numbers = itertools.count()
+        # Since the last probe: the largest chunk, and the lowest latency of one of that size.
+        self._max_size, self._min_latency_s = 0, 0.0
         self._round_latencies_s: list[float] = []
 
     @contextlib.asynccontextmanager
-    async def reserve_chunk(self, run_id: RunId) -> AsyncIterator[None]:
+    async def reserve_chunk(
+        self, run_id: RunId, chunk_indices: Iterator[int]
+    ) -> AsyncIterator[SizeRecorder]:
+        """Blobs advance together by their `chunk_indices`, so that many replicas share the work."""
         loop = asyncio.get_running_loop()
         if loop.time() > self._next_probe_time:
             self._next_probe_time = loop.time() + _PROBE_INTERVAL_S
-            self.chunk_count, self._min_latency_s = PROBE_CHUNK_COUNT, None
-        self._waiters.setdefault(run_id, deque()).append(slot := loop.create_future())
+            self.chunk_count, self._max_size = PROBE_CHUNK_COUNT, 0
+        slot = loop.create_future()
+        entry = next(chunk_indices), next(self._sequence_numbers), slot
+        heapq.heappush(self._waiters.setdefault(run_id, []), entry)
         self._admit_waiters()
         timer = None
         try:
             await slot
-            expiry_s = max(_EXPIRY_FACTOR * (self._min_latency_s or 0.0), MIN_EXPIRY_S)
+            expiry_s = max(_EXPIRY_FACTOR * self._min_latency_s, MIN_EXPIRY_S)
             timer, start_time = loop.call_later(expiry_s, self._release_slot, slot), loop.time()
-            yield
-            self.record_latency(loop.time() - start_time)
+            yield lambda size: self.record_chunk(size, loop.time() - start_time)
         finally:
             if timer is not None:
                 timer.cancel()
             self._release_slot(slot)
 
-    def record_latency(self, latency_s: float) -> None:
-        min_latency_s = math.inf if self._min_latency_s is None else self._min_latency_s
-        self._min_latency_s = min_latency_s = min(min_latency_s, latency_s)
+    def record_chunk(self, size: int, latency_s: float) -> None:
+        # Beside a blob's short last chunk, all others would seem to have waited in a queue.
+        if size > self._max_size or (size == self._max_size and latency_s < self._min_latency_s):
+            self._max_size, self._min_latency_s = size, latency_s
         self._round_latencies_s.append(latency_s)
         if len(self._round_latencies_s) < self.chunk_count:
             return
         # A slow replica delays only its own chunks, and a queue delays all.
-        if min(self._round_latencies_s) > _QUEUE_FACTOR * min_latency_s + _QUEUE_MARGIN_S:
+        if min(self._round_latencies_s) > _QUEUE_FACTOR * self._min_latency_s + _QUEUE_MARGIN_S:
             self.chunk_count = max(self.chunk_count * 3 // 4, MIN_CHUNK_COUNT)
         elif self._waiters:
             self.chunk_count = min(max(self.chunk_count * 3 // 2, MIN_CHUNK_COUNT), MAX_CHUNK_COUNT)
@@ -76,7 +86,7 @@ class ReadWindow:
     def _admit_waiters(self) -> None:
         while self._waiters and len(self._slots) < self.chunk_count:
             queue = self._waiters.pop(run_id := next(iter(self._waiters)))
-            if not (slot := queue.popleft()).cancelled():
+            if not (slot := heapq.heappop(queue)[2]).cancelled():
                 self._slots.add(slot)
                 slot.set_result(None)
             if queue:
