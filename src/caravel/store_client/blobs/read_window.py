@@ -17,10 +17,10 @@ from caravel.store_client.blobs.download import SizeRecorder
 # Chunks in flight together share the link, so only a small window shows the lowest latency.
 PROBE_CHUNK_COUNT = 2
 _PROBE_INTERVAL_S = 10.0
-MIN_CHUNK_COUNT = 4
+MIN_CHUNK_COUNT = 3
 MAX_CHUNK_COUNT = 128
 # The link has a queue if even the fastest chunk of a round exceeds the lowest latency by these.
-_QUEUE_FACTOR = 1.5
+_QUEUE_SHARE = 0.25
 _QUEUE_MARGIN_S = 0.01
 # A chunk that is this late waits for its replica, not for the link, and so frees its slot.
 _EXPIRY_FACTOR = 8
@@ -73,9 +73,11 @@ class ReadWindow:
         if len(self._round_latencies_s) < self.chunk_count:
             return
         # A slow replica delays only its own chunks, and a queue delays all.
-        if min(self._round_latencies_s) > _QUEUE_FACTOR * self._min_latency_s + _QUEUE_MARGIN_S:
+        queue_s = min(self._round_latencies_s) - self._min_latency_s
+        max_queue_s = _QUEUE_SHARE * self._min_latency_s + _QUEUE_MARGIN_S
+        if queue_s > max_queue_s:
             self.chunk_count = max(self.chunk_count * 3 // 4, MIN_CHUNK_COUNT)
-        elif self._waiters:
+        elif self._waiters and queue_s < max_queue_s / 2:
             self.chunk_count = min(max(self.chunk_count * 3 // 2, MIN_CHUNK_COUNT), MAX_CHUNK_COUNT)
         self._round_latencies_s.clear()
 
