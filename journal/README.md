@@ -68,6 +68,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [largest-runs](largest-runs.md): Runs near the task limit.
 - [store-history](store-history.md): Finished runs in SQLite.
 - [log-replay](log-replay.md): Replay under changed limits.
+- [striped-outputs](striped-outputs.md): One large output on several shards, the CPU cost of a chain, parity, and the reader's window.
 - [results-across-shards](results-across-shards.md): Saving a large result on all shards, and the pins that keep it.
 - [bucket-transfers](bucket-transfers.md): Pooled, parallel and hedged requests to a bucket, beside store disks.
 - [saving-outputs](saving-outputs.md): Uploads that do not delay commits. *Partly superseded* by results-across-shards.

@@ -110,7 +110,7 @@ pending copies, so the delay is part of the disk's margin. The measurements on s
 What is left:
 
 - One worker can hold 300 MB of a map, which is a second of its link.
-- One blob moves through one chain, so 45 MB take 0.6 to 0.7 s there. Stripes would need a manifest.
+- One blob moves through one chain, so 45 MB take 0.6 to 0.7 s there. [Stripes](striped-outputs.md) came later.
 - On nine hosts at over two thirds of their links, a run of 13 MB beside a map took 0.4 to 0.6 s instead of 0.12, part of it waiting for a slot. The replicas of one machine
   do not share their order, and nothing orders a relay's outbound link.
 

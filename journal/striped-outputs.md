@@ -61,7 +61,7 @@ PYTHONPATH=experiments/striped-outputs/shim DELAY_MS=20 COST_S_PER_GB=15 benchma
 |---|---|---|---|
 | 60 MB, median | 2.37-2.70 | **0.98-1.00** | 0.73 |
 | 60 MB, slowest of eight | 2.77-3.01 | 1.29-1.55 | |
-| 13 MB beside it, median | 0.68-0.70 in two | 0.70-0.79 | 0.16 |
+| 13 MB beside it, median | 0.68-0.70 | 0.70-0.79 | 0.16 |
 
 Without the shim, two alternating pairs each:
 

@@ -14,11 +14,9 @@ from tests.support import wait_until
 
 STRIPE_COUNT = spread_tests.SHARD_COUNT
 OUTPUT_SIZE = STRIPE_COUNT * spread_tests.TILE_SIZE + 1
-PATCHES = (
-    *spread_tests.PATCHES,
-    spreading.stripe_small_outputs,
-    spreading.collect_orphan_blobs_soon,
-)
+PATCHES = spreading.stripe_small_outputs, spreading.collect_orphan_blobs_soon
+
+start_spread_cluster = spread_tests.start_spread_cluster
 
 
 @caravel.task(retries=0)
@@ -37,17 +35,12 @@ class StripedCluster(spread_tests.SpreadCluster):
 
 
 @pytest.fixture
-def start_striped_cluster(start_scenario):
-    clients = []
-
+def start_striped_cluster(start_spread_cluster):
     def start_cluster(*patches):
-        cluster = start_scenario(workers=2, shards=STRIPE_COUNT, patches=PATCHES + patches).cluster
-        clients.append(caravel.connect(cluster.cluster_file))
-        return StripedCluster(cluster, clients[-1])
+        store = start_spread_cluster(*PATCHES, *patches)
+        return StripedCluster(store.cluster, store.client)
 
-    yield start_cluster
-    for client in clients:
-        client.close()
+    return start_cluster
 
 
 def test_stripes_survive_wiping_every_replica_in_turn(start_striped_cluster):
@@ -112,7 +105,7 @@ def test_corrupt_copies_of_stripes_are_not_returned(start_striped_cluster):
 
 
 def test_promises_hold_and_no_stripe_leaks_under_mixed_faults(start_scenario, monkeypatch):
-    monkeypatch.setattr(spread_tests, "PATCHES", PATCHES)
+    monkeypatch.setattr(spread_tests, "PATCHES", spread_tests.PATCHES + PATCHES)
     spread_tests.test_promises_hold_and_nothing_leaks_under_mixed_faults(
         start_scenario, uses_network=True
     )
