@@ -232,3 +232,14 @@ def test_last_siblings_of_a_fan_out_do_not_queue_while_a_slot_is_free():
     cost_model = build_cost_model(LINK_RATE, 0.005)
     assign_handles(handles, [TaskProfile(0.4, 0, [])], candidates, None, cost_model)
     assert max(len(candidate.handles) for candidate in candidates) == 8
+
+
+def test_defragmentation_leaves_other_handles_with_their_candidates():
+    sources = [TaskHandle(index, 1, index, index // 2) for index in range(8)]
+    merge = TaskHandle(20, 1, 8, 9)
+    first, second = [Candidate(build_load(name), URGENCY_KEY) for name in "ab"]
+    first.handles, first.group_indices = [*sources[:2], *sources[4:6], merge], [0, 2, 9]
+    second.handles, second.group_indices = [*sources[2:4], *sources[6:]], [1, 3]
+    defragment_handles(sources, [first, second])
+    assert (first.handles, first.group_indices) == ([merge, *sources[:4]], [9, 0, 1])
+    assert (second.handles, second.group_indices) == (sources[4:], [2, 3])

@@ -83,16 +83,22 @@ def defragment_handles(handles: Sequence[TaskHandle], candidates: Sequence[Candi
     """Reassign the interchangeable `handles` of `candidates` as one contiguous range each.
 
     Interleaved ranges split a subtree at every cut, and its outputs stay in memory until both
-    workers have reached it. Each candidate keeps at least half of its handle count.
+    workers have reached it. Each candidate keeps at least half of its count, and its other handles.
     """
-    recipients = [candidate for candidate in candidates if candidate.handles]
-    counts = [len(candidate.handles) for candidate in recipients] + [0]
+    indices = {handle.task_index for handle in handles}
+    counts = {x: sum([handle.task_index in indices for handle in x.handles]) for x in candidates}
+    recipients = [candidate for candidate in candidates if counts[candidate]]
+    next_counts = [counts[candidate] for candidate in recipients[1:]] + [0]
+    regrouped_indices = set(map(_get_group_index, handles))
     start = min_cut = 0
-    for index, candidate in enumerate(recipients):
-        min_cut += counts[index]
-        stop = _find_subtree_boundary(handles, min_cut, min_cut + counts[index + 1] // 2)
-        candidate.handles, start = list(handles[start:stop]), stop
-        candidate.group_indices = list(dict.fromkeys(map(_get_group_index, candidate.handles)))
+    for candidate, next_count in zip(recipients, next_counts, strict=False):
+        min_cut += counts[candidate]
+        stop = _find_subtree_boundary(handles, min_cut, min_cut + next_count // 2)
+        new_handles, start = list(handles[start:stop]), stop
+        candidate.handles = [x for x in candidate.handles if x.task_index not in indices]
+        candidate.handles += new_handles
+        candidate.group_indices = [x for x in candidate.group_indices if x not in regrouped_indices]
+        candidate.group_indices += dict.fromkeys(map(_get_group_index, new_handles))
 
 
 def _find_group_end(handles: Sequence[TaskHandle], position: int) -> int:

@@ -238,8 +238,8 @@ class Placer:
         self._exclude_other_cpu_types(profiles, peers)
         assign_handles(handles, profiles, candidates, owner, cost_model)
         is_wide_run = run.tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT
-        if owner and is_wide_run and _are_interchangeable(profiles):
-            defragment_handles(handles, [owner, *peers])
+        if owner and is_wide_run:
+            defragment_handles(_select_interchangeable(handles, profiles), [owner, *peers])
         self._send_delegations(run, peers)
         return {handle.task_index for peer in peers for handle in peer.handles}
 
@@ -278,10 +278,19 @@ class Placer:
             self._host.send_to_store(run.shard_index, message)
 
 
-def _are_interchangeable(profiles: list[TaskProfile]) -> bool:
-    """Their `GroupHint`s may differ, since the leader built them at different times."""
-    first = profiles[0]
-    return all(replace(profile, group=first.group) == first for profile in profiles)
+def _select_interchangeable(
+    handles: list[TaskHandle], profiles: list[TaskProfile]
+) -> list[TaskHandle]:
+    """Return those like the one with the fewest inputs. A queue of sources also has a few merges.
+
+    Their `GroupHint`s may differ, since the leader built them at different times.
+    """
+    first = min(profiles, key=lambda profile: len(profile.inputs), default=None)
+    return [
+        handle
+        for handle, profile in zip(handles, profiles, strict=True)
+        if first and profile.inputs == first.inputs and replace(profile, group=first.group) == first
+    ]
 
 
 def build_profile(run: LocalRun, spec: TaskSpec, home: WorkerId | None) -> TaskProfile:
