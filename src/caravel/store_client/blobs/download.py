@@ -52,7 +52,7 @@ class ReplicaDownload:
         self.reserve_link: Callable[[], AbstractAsyncContextManager[SizeRecorder | None]] = (
             contextlib.nullcontext
         )
-        self.list_links: LinkLister = list
+        self.list_links: LinkLister[BlobLink] = list
         self._link = link
         self._initial_failure_count = link.failure_count
         self._run_id = run_id

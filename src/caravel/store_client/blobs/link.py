@@ -50,7 +50,7 @@ class BlobLink:
         self.read_tokens = OrderedDict[BlobId, bytes]()
         self._channel = get_shard_channel(BLOB_CHANNEL, shard_index)
         self.read_slots = asyncio.Semaphore(limits.MAX_BLOB_READS_PER_CONNECTION)
-        self.read_monitor = ReadMonitor(self)
+        self.read_monitor: ReadMonitor[BlobLink] = ReadMonitor(self)
         self.written_size = 0  # Of all streamed uploads. Grants tie it to the bytes that arrive.
         self.failure_count = 0
         self.full_disk_count = 0  # Of the requests that were refused for lack of space.

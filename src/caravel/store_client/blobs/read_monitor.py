@@ -5,49 +5,59 @@ import contextlib
 import itertools
 import time
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, NamedTuple
+from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from caravel.protocol.blob_messages import BlobResult, Chunk, ReadChunk
 from caravel.protocol.errors import CaravelError
-
-if TYPE_CHECKING:
-    from caravel.store_client.blobs.link import BlobLink
 
 LATE_READ_S = 0.3
 MIN_SPEEDUP = 4  # Connections that share the reader's own link differ by less.
 _PROBE_TIMEOUT_S = 0.5
 _MAX_PROBE_INTERVAL_S = 10.0
 
-LinkLister = Callable[[], Sequence["BlobLink"]]
+
+class _Link(Protocol):
+    @property
+    def is_suspected(self) -> bool: ...
+
+    async def connect(self, timeout_s: float) -> None: ...
+
+    async def send_request(self, body: ReadChunk, silence_timeout_s: float) -> BlobResult: ...
+
+    def record_failure(self, reason: str) -> object: ...
 
 
-class _Read(NamedTuple):
+LinkT = TypeVar("LinkT", bound=_Link)
+LinkLister = Callable[[], Sequence[LinkT]]
+
+
+class _Read(NamedTuple, Generic[LinkT]):
     request: ReadChunk
-    list_links: LinkLister  # Of the blob's shard.
+    list_links: LinkLister[LinkT]  # Of the blob's shard.
     start_time: float
     start_size: int  # The link's `_received_size`.
 
 
-class ReadMonitor:
+class ReadMonitor(Generic[LinkT]):
     """Once a read is late, another replica gets it too. A probe that fails doubles the delay."""
 
-    def __init__(self, link: "BlobLink") -> None:
+    def __init__(self, link: LinkT) -> None:
         self._link = link
-        self._reads: dict[asyncio.Timeout, _Read] = {}  # The oldest first.
+        self._reads: dict[asyncio.Timeout, _Read[LinkT]] = {}  # The oldest first.
         self._received_size = 0
-        self._faster_link: BlobLink | None = None
+        self._faster_link: LinkT | None = None
         self._task: asyncio.Task[None] | None = None
         self._delay_s = LATE_READ_S
         self._probe_indices = itertools.count()
 
-    def get_faster_link(self) -> "BlobLink | None":
+    def get_faster_link(self) -> LinkT | None:
         link = self._faster_link
         if link is not None and (link.is_suspected or not self._link.is_suspected):
             link = self._faster_link = None
         return link
 
     async def send_read(
-        self, request: ReadChunk, silence_timeout_s: float, list_links: LinkLister
+        self, request: ReadChunk, silence_timeout_s: float, list_links: LinkLister[LinkT]
     ) -> BlobResult | None:
         """Return None if the caller must send `request` to the faster link."""
         if self._task is None or self._task.done():
@@ -84,7 +94,7 @@ class ReadMonitor:
                 self._reads.popitem()[0].reschedule(0)
         self._delay_s = LATE_READ_S
 
-    async def _probe_alternative(self, read: _Read) -> "BlobLink | None":
+    async def _probe_alternative(self, read: _Read[LinkT]) -> LinkT | None:
         with contextlib.suppress(CaravelError, TimeoutError):
             links = [x for x in read.list_links() if x is not self._link and not x.is_suspected]
             if not links:
