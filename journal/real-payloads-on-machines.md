@@ -64,3 +64,9 @@ What is the main job's slowdown now, beside 0.5.0 on the same machines, and wher
 the share of slow machines exist only at full size: 250 worker machines, 24 store machines and 6 client machines.
 
 [The table](where-the-time-goes.md) has the answer. It cost 330 core-hours, and each measurement on 91 machines about 40.
+
+## The question after stripes
+
+Do [stripes](striped-outputs.md) shorten saving, and do the [three placement fixes](slot-waits.md) shorten the tail, where each replica has its own CPU and link?
+On one machine the stripes' gain depended on an emulated CPU cost, and with saturated cores they lost. A lost collector needs many shards and idle leaders.
+The same 91 machines answer that: the commit before these changes and the one after, alternately, on the new seeds 641, 642 and 643.
