@@ -8,6 +8,7 @@ import traceback
 from collections import Counter
 from functools import partial
 
+from tests.simulation.allowed_failure_scenario import simulate_allowed_failures
 from tests.simulation.lineage_scenario import simulate_lineages
 from tests.simulation.lowered_limits import simulate_lowered_limits
 from tests.simulation.pool_scenario import simulate_pools
@@ -23,6 +24,7 @@ SCENARIOS = {
     "lineages": simulate_lineages,
     "pools": simulate_pools,
     "stripes": simulate_stripes,
+    "failures": simulate_allowed_failures,
 }
 ALL_SCENARIOS = SCENARIOS | {"lowered": simulate_lowered_limits}  # It has tests of its own.
 MAX_TRACEBACK_COUNT = 2

@@ -104,7 +104,7 @@ class PromiseChecker:
 
     def _check_concurrency(self, workload, record, graph):
         indices = {index for index, task in enumerate(graph.tasks) if workload.is_limited(task)}
-        indices -= {failure.task_index for failure in record.task_failures}
+        indices -= {item.task_index for item in record.task_failures if not item.is_allowed}
         ready_count = sum(
             record.ready_indices[index] is not None and record.outputs[index] is None
             for index in indices

@@ -27,6 +27,9 @@ def plan_restores(run: ActiveRun, command: PlanRestores) -> None:
     for task_index, generation in command.evicted_outputs:
         if (output := record.outputs[task_index]) and output.generation == generation:
             record.outputs[task_index] = replace(output, holder=None)
+            if task_index in record.unsaved_indices:  # No holder is left to end its save.
+                run.taints.cancel_saves([output])
+                run.finish_if_done()
     task_indices = [
         task_index
         for task_index, epoch in command.tasks

@@ -167,6 +167,8 @@ class RunTable:
     def plan_restores(self, command: PlanRestores) -> None:
         if run := self.runs.get(command.run_id):
             plan_restores(run, command)
+            if run.record.finished_at is not None:
+                self._finish_command(run)
 
     def cancel_run(
         self,

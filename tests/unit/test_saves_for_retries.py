@@ -1,0 +1,48 @@
+"""A run with an allowed failure waits for the saves of inputs, but only for those that can end."""
+
+import pytest
+
+from caravel.protocol.worker_messages import AdoptOutputs, FinishSave
+from caravel.store.runs.restore_plans import PlanRestores
+from tests.run_driver import RunDriver
+
+SAVED, FAILED, JOIN, SIBLING, LAST = range(5)
+
+
+def commit_all_but_the_last_task():
+    inputs = [[], [], [SAVED, FAILED], [SAVED], [JOIN, SIBLING]]
+    run = RunDriver(inputs, retries=0, allows_failure=True)
+    run.commit_task("holder", SAVED)
+    run.fail_attempt("holder", FAILED, "exception")
+    run.claim_task("holder", FAILED)
+    run.commit_task("holder", FAILED, inline_data=b"failure")
+    run.commit_task("holder", JOIN)
+    run.commit_task("silent", SIBLING)
+    assert SAVED in run.record.unsaved_indices
+    return run
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_run_completes_after_a_survey_finds_an_unsaved_input_evicted(is_answered):
+    run = commit_all_but_the_last_task()
+    # The plan for the output of the silent worker includes its evicted input.
+    run.evicted_indices.add(SAVED)
+    run.table.release_worker("silent")
+    run.claim_task("holder", LAST)
+    run.report_output("holder", SIBLING)
+    assert run.record.outputs[SAVED].holder is None
+    run.apply_command(AdoptOutputs, "silent", [(SIBLING, 0)])  # That ends both restores.
+    if is_answered:
+        run.apply_command(FinishSave, "holder", SAVED, None)
+    run.commit_task("holder", LAST)
+    assert run.record.status == "completed"
+
+
+def test_eviction_of_the_last_unsaved_input_ends_the_run():
+    run = commit_all_but_the_last_task()
+    run.commit_task("holder", LAST)
+    assert run.record.status == "running"
+    run.apply_command(FinishSave, "silent", SIBLING, None)
+    run.table.plan_restores(PlanRestores(run.header.run_id, [(SAVED, 0)], [], []))
+    assert [record.status for record in run.context.finished_records] == ["completed"]
+    assert not run.table.runs
