@@ -9,6 +9,7 @@ from collections import Counter
 from functools import partial
 
 from tests.simulation.allowed_failure_scenario import simulate_allowed_failures
+from tests.simulation.item_scenario import simulate_items
 from tests.simulation.lineage_scenario import simulate_lineages
 from tests.simulation.lowered_limits import simulate_lowered_limits
 from tests.simulation.pool_scenario import simulate_pools
@@ -20,6 +21,7 @@ SCENARIOS = {
     "raft": simulate_raft,
     "system": simulate_system,
     "dynamic": functools.partial(simulate_system, is_dynamic=True),
+    "items": simulate_items,
     "limited": functools.partial(simulate_system, is_dynamic=True, has_limits=True),
     "lineages": simulate_lineages,
     "pools": simulate_pools,

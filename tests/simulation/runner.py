@@ -53,9 +53,21 @@ class SimulatedRunner:
                 self.events.handle_link_idle()
             self.events.handle_inputs_fetched(spec, missing)
 
+        return self.request_inputs(spec, urgency_key, report_result)
+
+    def request_inputs(self, spec, urgency_key, on_done):
         return self._fetcher.fetch_inputs(
-            spec.run_id, spec.inputs, urgency_key, report_result, spec.task_index
+            spec.run_id, spec.inputs, urgency_key, on_done, spec.task_index
         )
+
+    def list_input_keys(self, spec):
+        return [_build_key(spec.run_id, item) for item in spec.inputs if item.inline_data is None]
+
+    def pin_inputs(self, spec):
+        return self._store.pin_objects(self.list_input_keys(spec))
+
+    def _has_inputs(self, spec):
+        return all(map(self._store.get_object, self.list_input_keys(spec)))
 
     def release_inputs(self, spec):
         self._system.counters["released inputs"] += 1
@@ -65,7 +77,7 @@ class SimulatedRunner:
         return False
 
     def execute_task(self, spec):
-        if not all(self._is_local(spec.run_id, output) for output in spec.inputs):
+        if not self._has_inputs(spec):
             self._worker.process.call_later(0, self.events.handle_task_interrupted, spec)
             return
         task = self._system.workloads[spec.run_id].get_task(spec.task_index, spec.arguments)
@@ -74,16 +86,14 @@ class SimulatedRunner:
             self._worker.process.call_later(0, self.events.handle_task_failure, spec, failure)
             return
         self._record_execution(spec)
-        objects = self._store.pin_objects(
-            _build_key(spec.run_id, item) for item in spec.inputs if item.inline_data is None
-        )
+        objects = self.pin_inputs(spec)
         self._worker.process.call_later(task.duration_s, self._store.unpin_objects, objects)
         self._worker.process.call_later(task.duration_s, self._finish_execution, spec, task)
 
     def execute_batch(self, specs):
         batch = []
         for spec in specs:
-            if not all(self._is_local(spec.run_id, output) for output in spec.inputs):
+            if not self._has_inputs(spec):
                 break
             batch.append(spec)
         if batch:
