@@ -22,13 +22,21 @@ A task that is fused with its write [returns that write as a graph](N415-separat
 **Cost.** The data that is updated in place passes through the store once. A graph with a writer is converted twice. Each array chunk from
 the user's code is one more task, and must be picklable: `map_blocks` and `to_zarr` of 256 MB took 1.0 to 1.5 s, against 1.0 s.
 
+## Reads outside Python
+
+Native code and child processes raise no audit event. A first attempt counted every task as a reader whenever its graph overwrites local files. But each ordinary
+repeat of a pipeline then stored its whole output, and `unpicklable_chunk_is_not_written.py csv`, which is right in 0.4.0, failed with `SerializationError` (N401).
+
+Now a monitored task watches the directories of those files with inotify. A read of one of the files counts, and so does a memory map that is still open.
+The kernel does not name the reader, so another process's read causes a needless checkpoint. So does a failure to watch, or an overflow of the queue.
+
+Each task creates its own instance, since an account has 128 by default, and idle executors must not take those of the replicas. Closing one waits for the kernel, between 0.2 and 20 ms.
+Overwriting 100 small CSV files after `map_partitions` on two slots took a median of 1.12 s instead of 0.78 s, in nine alternating runs each. That is 7 ms per task. A write of new files pays nothing.
+
 ## Given up
 
-A computed path that is read by native code or a child process, or that names a remote file outside Zarr, is not noticed. Such a read
-passes through no Python call that a task can observe. `test_read_in_native_code_is_checkpointed` is the expected failure.
+- **A Zarr array that another library or a child process reads.** Its chunks are in up to one directory each, so the watches would cost every `to_zarr` far more than those 7 ms.
+  Watching only its metadata misses a reader with consolidated metadata or an open handle. `test_zarr_read_outside_python_is_checkpointed` is the expected failure.
+- **A remote file.** GDAL's and Arrow's requests are encrypted and pass through no Python call. Checkpointing every partition that is written to a bucket would double the traffic of the commonest write.
 
-One attempt was built: a task counted as a reader whenever its graph overwrites local files. That test then passed. But each ordinary
-repeat of a pipeline stored its whole output (the `csv-False` case of `test_read_of_a_computed_path_is_checkpointed_if_it_is_written`),
-and `unpicklable_chunk_is_not_written.py csv`, which is right in 0.4.0, failed with `SerializationError` (N401).
-
-inotify on the worker was not tried. It would cover only local files, and needs a watch for each directory.
+Passing the path as an argument protects both.

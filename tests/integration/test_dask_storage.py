@@ -1,8 +1,11 @@
 """Workers read the files that the client has opened, and write to the client's storage."""
 
 import asyncio
+import io
 import os
 import shutil
+import subprocess
+import threading
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 
@@ -396,16 +399,46 @@ def test_read_of_a_computed_path_is_checkpointed_if_it_is_written(
     assert (read_values("B") == 2).all()
 
 
-@pytest.mark.xfail(strict=True, reason="N103: a read in native code is not noticed")
-def test_read_in_native_code_is_checkpointed(client, tmp_path):
+def read_in_child_process(path):
+    return pd.read_csv(io.BytesIO(subprocess.check_output(["cat", path])))
+
+
+def read_through_memory_map(path):
+    vars(threading.current_thread())["mapped_file"] = file = pyarrow.memory_map(path)
+    return pd.read_csv(io.BytesIO(file.read()))
+
+
+@pytest.mark.parametrize("is_in_place", [True, False])
+@pytest.mark.parametrize(
+    "read_file",
+    [lambda x: pyarrow.csv.read_csv(x).to_pandas(), read_in_child_process, read_through_memory_map],
+    ids=["arrow", "child_process", "memory_map"],
+)
+def test_read_outside_python_is_checkpointed_if_it_is_written(
+    client, tmp_path, read_file, is_in_place
+):
     def read_table(name):
-        return pyarrow.csv.read_csv(os.path.join(directory, name.lower())).to_pandas() + 1
+        return read_file(os.path.join(directory, name.lower())) + 1
 
     directory, table = str(tmp_path), pd.DataFrame({"area": np.zeros(50_000, int)})
-    table.to_csv(tmp_path / "a", index=False)
-    frame = dd.from_delayed([dask.delayed(read_table)("A")], table[:0])
+    for name in "ab":
+        table.to_csv(tmp_path / name, index=False)
+    frame = dd.from_delayed([dask.delayed(read_table)("A" if is_in_place else "B")], table[:0])
     write = frame.to_csv([tmp_path / "a"], compute=False)
-    assert measure_checkpoint_size(client, write) > 50_000
+    assert (measure_checkpoint_size(client, write) > 50_000) == is_in_place
+
+
+@pytest.mark.xfail(strict=True, reason="N103: only Zarr's own reads of an array are noticed")
+def test_zarr_read_outside_python_is_checkpointed(client, tmp_path):
+    def read_chunk(name):
+        path = os.path.join(directory, name.lower(), "c", "0")
+        return np.frombuffer(subprocess.check_output(["cat", path])) + 1
+
+    directory, values = str(tmp_path), np.ones(50_000)
+    target = zarr.create_array(tmp_path / "a", data=values, chunks=values.shape, compressors=None)
+    array = da.from_delayed(dask.delayed(read_chunk)("A"), values.shape, float)
+    write = da.store(array, target, lock=False, compute=False)
+    assert measure_checkpoint_size(client, write) > values.nbytes
 
 
 def write_column(path, index):

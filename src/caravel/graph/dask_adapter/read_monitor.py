@@ -14,7 +14,10 @@ from typing import Any, NamedTuple
 from caravel.graph.dask_adapter.locations import Location, locate_local_path, locate_store
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.stored_names import keep_stored_names
+from caravel.system import inotify
 from caravel.task_io.task_hooks import task_hooks
+
+_WATCHED_MASK = inotify.IN_ACCESS | inotify.IN_CLOSE_NOWRITE | inotify.IN_OPEN
 
 
 class WrittenLocations(NamedTuple):
@@ -64,11 +67,64 @@ def monitor_reads(written: WrittenLocations, run_id: RunId) -> Iterator[None]:
         _add_audit_hook()
     _monitor.written = written
     try:
-        yield
+        with _watch_files(written.files, run_id):
+            yield
     finally:
         _monitor.written = None
         if task_hooks.needs_checkpoint:
             _monitor.reading_run_ids.add(run_id)
+
+
+@contextlib.contextmanager
+def _watch_files(files: frozenset[Location], run_id: RunId) -> Iterator[None]:
+    """Notice the reads of native code and child processes, which raise no audit event.
+
+    The kernel does not name the reader, so a read by any process of this machine counts.
+    """
+    directories: dict[int, str] = {}  # By watch.
+    with contextlib.ExitStack() as stack:
+        if files and not task_hooks.needs_checkpoint:
+            try:
+                paths = _list_directories(files, run_id)
+                # An account has few instances, so an idle executor must not keep one.
+                stack.callback(os.close, descriptor := inotify.create_instance(paths[0]))
+                for path in paths:
+                    with contextlib.suppress(FileNotFoundError):
+                        directories[inotify.add_watch(descriptor, path, _WATCHED_MASK)] = path
+            except OSError:  # No read can be ruled out.
+                task_hooks.needs_checkpoint = True
+        yield
+        if directories and not task_hooks.needs_checkpoint:
+            task_hooks.needs_checkpoint = _has_read_event(descriptor, directories, files)
+
+
+@functools.lru_cache(1)
+def _list_directories(files: frozenset[Location], run_id: RunId) -> list[str]:
+    """`run_id` is a part of the cache key, since the directories change between runs."""
+    paths: set[str] = set()
+    for _, path in files:
+        paths.update([item[0] for item in os.walk(path)] or [os.path.dirname(path)])
+    return sorted(paths)
+
+
+def _has_read_event(
+    descriptor: int, directories: dict[int, str], files: frozenset[Location]
+) -> bool:
+    opened_paths = set()
+    for watch, mask, name in inotify.read_events(descriptor):
+        if mask & inotify.IN_Q_OVERFLOW:
+            return True
+        if mask & _WATCHED_MASK and not mask & inotify.IN_ISDIR:
+            path = os.path.join(directories[watch], name)
+            if _is_below(Location(True, path), files):
+                if mask != inotify.IN_OPEN:
+                    return True
+                opened_paths.add(path)
+    if not opened_paths:
+        return False
+    # The graph's writers open these files too. A reader's memory map causes no further event.
+    with open("/proc/self/maps", errors="surrogateescape") as maps:
+        return any(line.rstrip("\n").split(maxsplit=5)[-1] in opened_paths for line in maps)
 
 
 def _is_below(location: Location, roots: frozenset[Location]) -> bool:

@@ -21,9 +21,10 @@ from caravel.store.blobs.storage import (
     get_partition_name,
     parse_blob_names,
 )
-from caravel.store.blobs.watcher import IN_DELETE, IN_MOVED_TO, ChangeWatcher
+from caravel.store.blobs.watcher import ChangeWatcher
 from caravel.store_client.blobs.verification import BlobVerifier
 from caravel.system.file_system import sync_path, write_fully
+from caravel.system.inotify import IN_DELETE, IN_MOVED_TO
 
 # A WAL sync queues behind the device's writes, so at most this much of a blob is among them.
 _MAX_WRITEBACK_SIZE = 4 * MIB

@@ -1,38 +1,19 @@
 """Detects changes that other processes make to a replica's blob files, with inotify(7)."""
 
 import contextlib
-import ctypes
 import os
-import struct
 import threading
 from collections import Counter
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
-IN_MOVED_TO = 0x80
-IN_DELETE = 0x200
-_IN_MODIFY = 0x2
-_IN_ATTRIB = 0x4
-_IN_CLOSE_WRITE = 0x8
-_IN_MOVED_FROM = 0x40
+from caravel.system import inotify
+
 # The replica writes its table all the time, but never closes it.
-_ROOT_MASK = _IN_CLOSE_WRITE | _IN_MOVED_FROM | IN_MOVED_TO | IN_DELETE
-_PARTITION_MASK = _ROOT_MASK | _IN_MODIFY | _IN_ATTRIB
-_EVENT_HEADER = struct.Struct("iIII")
-_READ_SIZE = 65536
-
-_libc = ctypes.CDLL(None, use_errno=True)
-
-
-def _check_result(result: int, path: Path) -> int:
-    if result < 0:
-        error_number = ctypes.get_errno()
-        raise OSError(
-            error_number,
-            f"cannot watch path={path}: {os.strerror(error_number)}; check the sysctl limits "
-            "fs.inotify.max_user_instances and fs.inotify.max_user_watches",
-        )
-    return result
+_ROOT_MASK = (
+    inotify.IN_CLOSE_WRITE | inotify.IN_MOVED_FROM | inotify.IN_MOVED_TO | inotify.IN_DELETE
+)
+_PARTITION_MASK = _ROOT_MASK | inotify.IN_MODIFY | inotify.IN_ATTRIB
 
 
 class ChangeWatcher:
@@ -54,8 +35,7 @@ class ChangeWatcher:
         with self._lock:
             self._root_status = None
             if self._descriptor is None:
-                flags = os.O_NONBLOCK | os.O_CLOEXEC
-                self._descriptor = _check_result(_libc.inotify_init1(flags), self._root)
+                self._descriptor = inotify.create_instance(self._root)
         root_status = self._root.stat()
         self._root_watch = self._add_watch(self._root, _ROOT_MASK)
         for partition in self._partitions:
@@ -104,15 +84,17 @@ class ChangeWatcher:
             return True
 
     def _add_watch(self, path: Path, mask: int) -> int:
-        return _check_result(_libc.inotify_add_watch(self._descriptor, bytes(path), mask), path)
+        descriptor = -1 if self._descriptor is None else self._descriptor  # It may be closed.
+        return inotify.add_watch(descriptor, path, mask)
 
     def _count_unexpected_events(self) -> int:
         """A queue overflow and an unmount are events too."""
+        events = () if self._descriptor is None else inotify.read_events(self._descriptor)
         return sum(
             name in self._root_names
             if watch == self._root_watch
             else not self._remove_expected_event(mask, name)
-            for watch, mask, name in self._read_events()
+            for watch, mask, name in events
         )
 
     def _remove_expected_event(self, mask: int, name: str) -> bool:
@@ -120,12 +102,3 @@ class ChangeWatcher:
         if count > 1:
             self._expected_events[mask, name] = count - 1
         return count > 0
-
-    def _read_events(self) -> Iterator[tuple[int, int, str]]:
-        with contextlib.suppress(BlockingIOError):
-            while self._descriptor is not None:
-                data, offset = os.read(self._descriptor, _READ_SIZE), 0
-                while offset < len(data):
-                    watch, mask, _, name_size = _EVENT_HEADER.unpack_from(data, offset)
-                    offset += _EVENT_HEADER.size + name_size
-                    yield watch, mask, os.fsdecode(data[offset - name_size : offset].rstrip(b"\0"))
