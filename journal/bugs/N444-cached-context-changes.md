@@ -13,9 +13,18 @@
 - **Cost:** Only such functions pay. A task's first call of each entry took about 0.4 ms on a busy machine, with a dozen libraries loaded. An entry runs again
   if its first call followed another that had made the same change. At most 1,024 entries are kept between tasks.
 
-## Given up
+## Changes that a miss does not show
 
-A function whose first change is not observed: the task had already assigned the same value, it comes after the eighth miss (see N54), or it
-is to a library's option in another thread. An assignment of an equal value leaves no trace. The attempt therefore kept a result only for
-tasks with the same settings. It gave the right value, but 20 tasks that each set a variable of their own loaded an unrelated model 20 times
-instead of once. The case N444 of `partly_fixed_state_differs.py` is an expected failure.
+An assignment of an equal value leaves no trace, and misses after the eighth are not monitored. A first attempt kept a result only for
+tasks with the same settings. It gave the right value, but 20 tasks that each set a variable of their own loaded an unrelated model 20 times.
+
+Such a change matters only if it outlasts its task: after a `with` block, a plain loop would lack it too. So a task with a cache miss compares its settings at its end with those at its start.
+
+- If it has left a setting that a monitored miss found already changed, that setting counts as one that the function changes. A task with another value runs the function again.
+  A variable counts only if the miss read or assigned it, which can be observed. So the 20 tasks load the model once.
+- If it has left any setting and has unmonitored misses, the cache is cleared, and the first 1,024 misses are monitored. Each further such task adds eight.
+
+Both err toward running the function again. Monitoring every miss was not built: at 0.4 ms each, a memoized recursion would take minutes.
+3,000 tasks with a cache hit took a median of 0.57 s before and 0.59 s after, and with a miss each 0.60 and 0.64 s. Those are nine alternating runs each, whose spread was larger than that.
+
+A change to a library's option in another thread is still missed, and is listed with N54. The tests are the cases N444 of `partly_fixed_state_differs.py`.

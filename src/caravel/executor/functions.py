@@ -107,6 +107,7 @@ class FunctionCache:
         self.environment_spec, running_task.capture_context = spec, self.context.capture_context
         running_task.format_version = spec.output_format_version
         running_task.read_settings = self.context.settings.read_settings
+        running_task.count_accesses = self.context.settings.count_accesses
         environment = Environment(spec)
         environment.install_modules()
         environment.load_version_1_state()

@@ -17,7 +17,10 @@
 # case: N269
 # case: N269_method
 # case: N269_set
-# case: N444 known-issue: N444
+# case: N444
+# case: N444_option
+# case: N444_late_change
+# case: N444_load_count
 # marks: slow
 """The remaining forms of partly fixed bugs, in which a task gets the wrong state.
 
@@ -145,6 +148,44 @@ PROGRAMS = {
             return os.environ.get("TILE_MODE")
         got = get_call_outcome(lambda: client.submit(caravel.task(read_mode).map(range(3))).result(TIMEOUT_S))
         report_case("N444 change that the first task had already made", ["fast"] * 3, got)
+    """,
+    "N444_option": """
+        import functools, numpy as np
+        @functools.cache
+        def select_errors():
+            np.seterr(divide="raise")
+        def read_mode(index):
+            if index == 0 and not IS_CONTROL:
+                np.seterr(divide="raise")
+            select_errors()
+            return np.geterr()["divide"]
+        got = get_call_outcome(lambda: client.submit(caravel.task(read_mode).map(range(3))).result(TIMEOUT_S))
+        report_case("N444 option that the first task had already set", ["raise"] * 3, got)
+    """,
+    "N444_late_change": """
+        import functools, os
+        @functools.cache
+        def load_entry(index):
+            if index == (0 if IS_CONTROL else 20):
+                os.environ["TILE_MODE"] = "fast"
+        def read_mode(_):
+            list(map(load_entry, range(21)))
+            return os.environ.get("TILE_MODE")
+        got = get_call_outcome(lambda: client.submit(caravel.task(read_mode).map(range(4))).result(TIMEOUT_S))
+        report_case("N444 first change in the 21st miss", ["fast"] * 4, got)
+    """,
+    "N444_load_count": """
+        import functools, os, uuid, numpy as np
+        @functools.cache
+        def load_model():
+            return uuid.uuid4().hex
+        def apply_model(index):
+            os.environ["TILE_INDEX"] = str(index)
+            np.seterr(divide="raise")
+            return load_model()
+        run = client.submit(caravel.task(apply_model).map(range(20)))
+        got = get_call_outcome(lambda: len(set(run.result(TIMEOUT_S))))
+        report_case("N444 load count beside a task's own settings", 1, got, allows_refusal=False)
     """,
     "N56_short_thread": """
         import threading

@@ -14,7 +14,8 @@ class RunningTask:
     def __init__(self) -> None:
         self.run_id: RunId | None = None
         self.capture_context: Callable[[], ClientContext] | None = None
-        self.read_settings: Callable[[], dict[Any, Any]] = dict  # See `TaskSettings`.
+        self.read_settings: Callable[..., dict[Any, Any]] = lambda **_: {}  # See `TaskSettings`.
+        self.count_accesses: Callable[[], dict[Any, int]] = dict
         self.format_version = OUTPUT_FORMAT_VERSION  # Of its outputs, and of what it binds.
         self.inputs: Sequence[object] = ()
         self.input_digests: Sequence[bytes] = ()  # Empty for an inline input.

@@ -30,7 +30,7 @@ class TaskSettings:
         self._options, self._variables = options, variables
         self._directory, self._umask = directory, umask
 
-    def read_settings(self) -> Settings:
+    def read_settings(self, has_options: bool = True) -> Settings:
         if (umask := os.umask(self._umask)) != self._umask:
             os.umask(umask)
         settings: Settings = {
@@ -44,12 +44,17 @@ class TaskSettings:
             if logger_name:  # The root's level is an option of `logging`.
                 settings[_write_level, logger_name] = level
         # In a thread pool, another thread's `with` block would count as a lasting change.
-        if threading.current_thread() is threading.main_thread():
+        if has_options and threading.current_thread() is threading.main_thread():
             changed_options = self._options.snapshot.read_changed_options()
             for library_name, (initial_options, options) in changed_options.items():
                 if get_option_access(library_name).can_change_results(initial_options, options):
                     settings[self._write_options, library_name] = (options,)
         return settings
+
+    def count_accesses(self) -> dict[SettingKey, int]:
+        """Only the accesses of variables can be observed."""
+        counts = self._variables.access_counts.copy()
+        return {(_write_variable, os.fsencode(name)): count for name, count in counts.items()}
 
     def _write_directory(self, _: None, path: bytes | None) -> None:
         if path is None:

@@ -1,5 +1,6 @@
 """Gives tasks the client's environment variables, and undoes each task's assignments."""
 
+import collections
 import functools
 import os
 import re
@@ -60,11 +61,14 @@ class TaskVariables:
         self._withheld_names = set(map(os.fsdecode, context.withheld_variable_names))
         self._assigned_names = set(exported)
         self._values_before_task: dict[str, str | None] = {}
+        # The running task's assignments of each variable, and its reads of those.
+        self.access_counts = collections.Counter[str]()
         observe_environ(self, is_task_context=True)
         observe_bytes_environ()
         convert_exec_environments(self._convert_environment)
 
     def read_variable(self, name: str, value: str | None, has_default: bool) -> str | None:
+        self._count_access(name)
         if (
             self._private_names is None
             or name in self._assigned_names
@@ -80,6 +84,7 @@ class TaskVariables:
 
     def check_library_read(self, name: str) -> None:
         """The direct call would have found a value. A library's import may set it here as well."""
+        self._count_access(name)
         if name in self._withheld_names and not (
             name in self._assigned_names
             or name in self._values_before_task
@@ -87,6 +92,10 @@ class TaskVariables:
             or get_process_variable(name) != read_initial_variables().get(name)
         ):
             PrivateVariable(name).raise_error()
+
+    def _count_access(self, name: str) -> None:
+        if name in self._values_before_task:
+            self.access_counts[name] += 1
 
     def list_variables(self) -> list[str]:
         names = get_process_variables().keys()
@@ -135,6 +144,7 @@ class TaskVariables:
             self._assigned_names.add(name)
         else:
             self._values_before_task.setdefault(name, previous_value)
+            self._count_access(name)
 
     def list_task_assignments(self) -> dict[bytes, bytes | None]:
         return {name: os.environb.get(name) for name in map(os.fsencode, self._values_before_task)}
@@ -143,6 +153,7 @@ class TaskVariables:
         if self._values_before_task:
             assign_variables(dict(self._values_before_task))
             self._values_before_task.clear()
+            self.access_counts.clear()
 
     def keep_changes(self) -> None:
         self._assigned_names.update(self._values_before_task)

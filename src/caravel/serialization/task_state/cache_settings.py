@@ -2,12 +2,12 @@
 
 import collections
 import contextlib
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from typing import Any, NamedTuple
 
 from caravel.serialization.task_state.state_reducers import CacheEntry
 
-_MAX_CALL_COUNT = 1024  # Each task takes time in proportion to it.
+MAX_CALL_COUNT = 1024  # Each task takes time in proportion to it.
 _MAX_TRANSITION_COUNT = 8
 
 _Settings = dict[Any, Any]  # A result of `TaskSettings.read_settings`.
@@ -25,10 +25,8 @@ class Transition(NamedTuple):
     nested_calls: list[CachedCall]  # Those that were the first with their key in the task.
 
     def has_changes(self) -> bool:
-        keys = self.before | self.after
-        return any(call.has_changes for call in self.nested_calls) or not all(
-            _has_same(key, self.before, self.after) for key in keys
-        )
+        is_nested = any(call.has_changes for call in self.nested_calls)
+        return is_nested or bool(list_changed_keys(self.before, self.after))
 
 
 class SettingTransitions:
@@ -40,20 +38,22 @@ class SettingTransitions:
         self._transitions: dict[Hashable, collections.deque[Transition]] = {}
 
     def has_capacity(self) -> bool:
-        return len(self._transitions) < _MAX_CALL_COUNT
+        return len(self._transitions) < MAX_CALL_COUNT
 
     def has_call(self, call_key: Hashable) -> bool:
         return call_key in self._transitions
 
     def record_call(self, call_key: Hashable, transition: Transition) -> None:
-        before, after, _ = transition
         self.has_changes |= transition.has_changes()
-        for key in before | after:
-            if not _is_equal(before.get(key), after.get(key)):
-                self.changed_keys[key] = None
+        self.changed_keys |= dict.fromkeys(list_changed_keys(*transition[:2]))
         if self.has_capacity() or self.has_call(call_key):
             transitions = collections.deque[Any](maxlen=_MAX_TRANSITION_COUNT)
             self._transitions.setdefault(call_key, transitions).append(transition)
+
+    def add_hidden_changes(self, keys: Iterable[Any]) -> None:
+        """A call may have assigned the values that `keys` already had, which leaves no trace."""
+        self.changed_keys |= dict.fromkeys(keys)
+        self.has_changes |= bool(self.changed_keys)
 
     def retain_calls(self, entries: list[CacheEntry]) -> None:
         """Forget the calls whose results are not among `entries`."""
@@ -93,12 +93,12 @@ def build_call_key(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Hashable:
     return args, tuple(kwargs.items()), tuple(map(type, (*args, *kwargs.values())))
 
 
+def list_changed_keys(before: _Settings, after: _Settings) -> list[Any]:
+    return [key for key in before | after if not _has_same(key, before, after)]
+
+
 def _has_same(key: object, first: _Settings, second: _Settings) -> bool:
-    return _is_equal(first.get(key), second.get(key))
-
-
-def _is_equal(first: object, second: object) -> bool:
     try:
-        return [first] == [second]
+        return [first.get(key)] == [second.get(key)]
     except ValueError:  # An option is an array.
         return False

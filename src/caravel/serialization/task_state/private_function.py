@@ -27,7 +27,11 @@ from caravel.serialization.task_state.live_state import (
 from caravel.serialization.task_state.load_snapshot import LoadSnapshot
 from caravel.serialization.task_state.purity import PurityProof
 from caravel.serialization.task_state.resources import guard_resources
-from caravel.serialization.task_state.shared_caches import GeneratorSearch, SharedCache
+from caravel.serialization.task_state.shared_caches import (
+    GeneratorSearch,
+    SharedCache,
+    call_and_check_caches,
+)
 from caravel.serialization.task_state.snapshot import Lookup, StateSnapshot
 from caravel.serialization.task_state.stored_function import decode_function
 from caravel.serialization.values import deserialize_value, load_pickle
@@ -110,6 +114,8 @@ class PrivateFunction:
         for cache in self._shared_caches.values():
             cache.withhold_results()
         function: Callable[..., Any] = self._function
+        if caches := list(self._shared_caches.values()):
+            return functools.partial(call_and_check_caches, caches, function)
         return function
 
     def prove_purity(self) -> PurityProof | None:

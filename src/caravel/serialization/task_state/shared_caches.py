@@ -20,10 +20,12 @@ from caravel.serialization.task_state.cache_aliases import (
     Successors,
 )
 from caravel.serialization.task_state.cache_settings import (
+    MAX_CALL_COUNT,
     CachedCall,
     SettingTransitions,
     Transition,
     build_call_key,
+    list_changed_keys,
 )
 from caravel.serialization.task_state.data_snapshot import DataSnapshot
 from caravel.serialization.task_state.state_reducers import CacheEntry, list_cache_entries
@@ -48,7 +50,8 @@ class SharedCache:
         self._monitor = self._function  # The target may drop it during its call.
         self.cached_function: Any = functools.lru_cache(**parameters)(self._target)
         self._is_bounded = parameters["maxsize"] is not None
-        self._monitored_count = 0
+        self._monitored_count, self._max_monitored_count = 0, _MONITORED_MISS_COUNT
+        self._exposed_settings: list[dict[Any, Any]] = []  # See `check_task_changes`.
         self._has_effects = False  # Whether a call has changed the state.
         # False once a call has added a handler, which outlasts its task.
         self._is_repeatable = True
@@ -79,6 +82,23 @@ class SharedCache:
         """Each task starts from the initial state, and a hit would not repeat the changes."""
         if self._has_effects and self._is_repeatable:
             self._clear_cache()
+
+    def check_task_changes(self, initial: dict[Any, Any], changed_keys: list[Any]) -> None:
+        """Follow a task with misses that has left `changed_keys` different from `initial`.
+
+        A miss may have made those changes unobserved, so its result must not hide them from the
+        next task. `_exposed_settings` has what each monitored miss found, and may have assigned.
+        """
+        settings, self._exposed_settings = self._exposed_settings, []
+        keys = {x for item in settings for x in list_changed_keys(initial, item) if x in item}
+        self._transitions.add_hidden_changes(filter(keys.__contains__, changed_keys))
+        if changed_keys and self._is_repeatable:
+            # With `has_changes`, `withhold_results` drops the results of unmonitored misses.
+            if self._target.func is not self._monitor and not self._transitions.has_changes:
+                self._clear_cache()
+            limit = max(self._monitored_count, MAX_CALL_COUNT)
+            self._max_monitored_count = limit + _MONITORED_MISS_COUNT
+            self._select_target()
 
     def withhold_results(self) -> None:
         """If calls change the context, make a task's first one reach `call_and_compare`."""
@@ -133,7 +153,7 @@ class SharedCache:
 
     def _select_target(self) -> None:
         is_monitored = (
-            self._monitored_count < _MONITORED_MISS_COUNT
+            self._monitored_count < self._max_monitored_count
             or self._has_figures
             or self._withheld_entries
             or (self._transitions.has_changes and self._transitions.has_capacity())
@@ -158,7 +178,12 @@ class SharedCache:
                 _collect_handlers(),
                 {x for item in adapters for x in item.list_open_objects()},
             )
+            counts = running_task.count_accesses()
             result = self._function(*args, **kwargs)
+            unused_keys = dict(counts.items() & running_task.count_accesses().items())
+            self._exposed_settings.append(
+                {x: settings[x] for x in settings if x not in unused_keys}
+            )
             transition = Transition(settings, running_task.read_settings(), nested_calls.copy())
             self._transitions.record_call(call_key, transition)
             if outer_calls is not None:
@@ -242,6 +267,21 @@ class SharedCache:
                 self.cached_function(*args, **kwargs)
         finally:
             self._select_target()
+
+
+def call_and_check_caches(
+    caches: list[SharedCache], function: Callable[..., Any], /, *args: Any, **kwargs: Any
+) -> Any:
+    """Call a task's function. Only a task with a cache miss pays for reading the options."""
+    initial = running_task.read_settings(has_options=False)
+    counts = {cache: cache.cached_function.cache_info().misses for cache in caches}
+    try:
+        return function(*args, **kwargs)
+    finally:
+        if caches := [x for x in caches if x.cached_function.cache_info().misses != counts[x]]:
+            changed_keys = list_changed_keys(initial, running_task.read_settings())
+            for cache in caches:
+                cache.check_task_changes(initial, changed_keys)
 
 
 def _record_nested_calls(calls: list[CachedCall]) -> None:
