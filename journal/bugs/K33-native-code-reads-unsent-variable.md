@@ -15,3 +15,7 @@ but a child process or native code reads `environ` in its own memory, with no sy
 variable and one whose `.env` only has a password that no task uses, give the same run and the same system calls. So sending stores the
 second one's password, and refusing fails its correct program. A placeholder value makes both wrong without an error. For a library's
 read of an inherited variable, the worker's value is the documented way to use the workers' own credentials.
+
+A refusal of child processes alone was examined too: fail a task that starts one while the client has set a variable that was not sent. That is every program with `load_dotenv()` and a call
+of `gdal_translate`, and nearly all of those are right. It would still miss native code. Sending those variables becomes acceptable only once they are
+[sealed](K59-password-on-store-disks.md), and other users' tasks cannot read an executor's memory.
