@@ -27,7 +27,9 @@ import dask, dask.array as da, dask.bag as db, dask.dataframe as dd
 import numpy as np, pandas as pd, xarray as xr
 import caravel
 
-LAUNCH_ID = uuid.uuid4()
+LAUNCH_ID = uuid.uuid4()  # No task uses it.
+SETTINGS = {"bands": {"red", "green", "blue"}, "weights": np.arange(99_999)}
+SETTINGS["dataset"] = xr.open_dataset(sys.argv[2], engine="scipy")
 Band = enum.Enum("Band", "RED GREEN")
 
 @dataclasses.dataclass
@@ -37,7 +39,7 @@ class Request:
 
 @caravel.task
 def describe(*args):
-    return len(args), str(LAUNCH_ID)
+    return len(args), len(SETTINGS)
 
 table = pd.DataFrame({"zone": list("abcabc"), "area": range(6)})
 request = Request({"red", "green", "blue", Band.RED}, describe.bind(table, np.arange(99_999)))
@@ -231,6 +233,47 @@ def test_same_program_matches_in_another_process_and_directory(cluster, tmp_path
             subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": str(seed)})
         )
     assert outputs[0] == outputs[1]
+
+
+JOB = """
+import functools, numpy as np, os, dask, caravel
+RATE, WEIGHTS = 1, np.zeros(999_999)
+os.environ["SCENE_DATE"] = "01-08"
+def scale(value):
+    return value * RATE + WEIGHTS[-1] + len(os.environ["SCENE_DATE"])
+def build_outputs():
+    def shift(value):
+        return value + 1
+    return [
+        caravel.task(scale).bind(1), caravel.task(functools.reduce).bind(pow, [1]),
+        dask.delayed(shift)(dask.delayed(scale)(2)),
+    ]
+with np.errstate(divide="warn"):
+    run = client.submit(build_outputs(), idempotency_key=key)
+"""
+JOB_EDITS = {
+    "the global RATE": ("= 1,", "= 2,"),
+    "the global WEIGHTS": ("zeros", "ones"),
+    "the environment variable SCENE_DATE": ("01-08", "01-09"),
+    "the code of scale": ("* RATE", "/ RATE"),
+    "the code of build_outputs.<locals>.shift": ("value + 1", "value - 1"),
+    "the options of numpy": ("warn", "raise"),
+}
+
+
+def test_key_of_other_code_globals_or_variables_is_refused(cluster, tmp_path):
+    def run_job(text):
+        header = (
+            f"import caravel\nclient, key = caravel.connect({str(cluster.cluster_file)!r}), 'job'"
+        )
+        (tmp_path / "job.py").write_text(f"{header}{text}print(run.id)")
+        return subprocess.run([sys.executable, tmp_path / "job.py"], capture_output=True, text=True)
+
+    run_id = run_job(JOB).stdout.strip()
+    for difference, edit in JOB_EDITS.items():
+        error = f"run_id={run_id} already has idempotency_key='job' and differs in {difference};"
+        assert error in run_job(JOB.replace(*edit)).stderr
+    assert run_job("\n# A comment." + JOB).stdout.strip() == run_id
 
 
 def test_retry_with_a_key_starts_one_run(client):

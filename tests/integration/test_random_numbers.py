@@ -8,6 +8,7 @@ import subprocess
 import sys
 
 import dask
+import dask.array as da
 import numpy as np
 import pytest
 from scipy import stats
@@ -352,11 +353,11 @@ def test_generator_that_an_earlier_run_has_is_refused(client, create_generator, 
 
 
 @pytest.mark.parametrize("create_generator", GENERATOR_TYPES)
-def test_later_run_may_draw_what_a_direct_call_would(client, create_generator):
+def test_later_run_may_hold_a_generator_and_draw_from_an_equal_one(client, create_generator):
     generator, expected = create_generator(1), create_generator(1).random()
-    client.submit(caravel.task(repr).bind(generator)).result(60)
     for source in generator, create_generator(1), create_generator(1):
         assert client.submit(draw_from_generator.bind(source)).result(60) == expected
+    client.submit(caravel.task(repr).bind(generator)).result(60)
 
 
 @pytest.mark.parametrize("create_generator", [random.Random, np.random.RandomState])
@@ -396,13 +397,42 @@ def test_chosen_seed_is_recognized_in_a_later_state(seed, draw_count):
     assert has_chosen_seed(generator.getstate()[1][:-1]) == (seed is not None)
 
 
-@pytest.mark.xfail(strict=True, reason="N92: only runs of one function are compared")
 def test_two_functions_in_two_runs_draw_distinct_numbers(client):
     generator = np.random.default_rng(1)
     draw_noise = caravel.task(lambda generator: generator.random(), retries=0)
     client.submit(draw_from_generator.bind(generator)).result(60)
     with pytest.raises(caravel.RunFailedError, match="would draw the same numbers"):
         client.submit(draw_noise.bind(generator)).result(60)
+
+
+def add_noise(value, generator):
+    return value + generator.random()
+
+
+DASK_BUILDERS = {
+    "delayed": lambda generator, _: dask.delayed(add_noise)(dask.delayed(1, pure=True), generator),
+    "data": lambda generator, _: dask.delayed(add_noise)(1, dask.delayed(generator, name="rng")),
+    "closure": lambda generator, _: dask.delayed(lambda: add_noise(1, generator))(),
+    "array": lambda generator, size: da.ones(size).map_blocks(
+        add_noise, generator, meta=np.ones(0)
+    )[0],
+}
+
+
+@pytest.mark.parametrize("name", DASK_BUILDERS)
+def test_dask_collection_repeats_its_draws_and_another_is_refused(client, name):
+    generator, options = np.random.default_rng(1), {"scheduler": client.get, "retries": 0}
+    value, other = (DASK_BUILDERS[name](generator, size) for size in (2, 3))
+    expected = 1 + np.random.default_rng(1).random()
+    assert value.compute(**options) == client.submit(value).result(60) == expected
+    assert (value * 2).compute(**options) == expected * 2
+    with pytest.raises(caravel.RunFailedError, match="would draw the same numbers"):
+        other.compute(**options)
+
+
+def test_random_dask_array_repeats_its_numbers(client):
+    array = da.random.default_rng(1).choice(1000, 20, chunks=10)
+    assert array.compute(scheduler=client.get).sum() == array.sum().compute(scheduler=client.get)
 
 
 class GeneratorPool:

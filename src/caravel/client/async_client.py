@@ -121,7 +121,7 @@ class AsyncClient:
         with record_sent_generators(reuse is not None) as generators:
             # Other coroutines may change the globals and the generators at the first `await`.
             if has_collections(outputs):
-                graph, nodes = compile_submission(outputs, environment_variables)
+                graph, nodes = compile_submission(outputs, environment_variables, generators)
             else:  # `bind` has captured the state of each node.
                 seeds = task_seeder.draw_seeds()
                 arguments = outputs, environment_variables, generators
@@ -135,12 +135,14 @@ class AsyncClient:
     async def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> AsyncRun:
         from caravel.graph.compiler import compile_keyed_graph
         from caravel.graph.keyed import convert_keyed_graph
+        from caravel.graph.sent_generators import record_sent_generators
 
         run_options, compile_options = split_options(options)
-        # These read the caller's globals and thread-local options, so they precede any `await`.
-        compiled = compile_keyed_graph(graph, keys, **compile_options)
-        run_options.bind_key(lambda: convert_keyed_graph(graph, keys, {}))
-        return await self.submit_compiled(compiled, run_options)
+        with record_sent_generators(run_options.reuse is not None) as sent:
+            # These read the caller's globals and thread-local options, so they precede any `await`.
+            compiled = compile_keyed_graph(graph, keys, sent_generators=sent, **compile_options)
+            run_options.bind_key(lambda: convert_keyed_graph(graph, keys, {}))
+            return await self.submit_compiled(compiled, run_options)
 
     async def submit_compiled(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
         """A Dask graph's markers are removed unless a new run may need them."""
@@ -156,14 +158,18 @@ class AsyncClient:
                 run = await rewrite_emptied_targets(
                     self.router, run, cast("CompiledDaskGraph", graph), options, submit_graph
                 )
+            if run.is_repeat:
+                from caravel.client.keyed_code import require_same_code
+
+                remove_markers(marker_paths)
+                key, deadline = options.idempotency_key, Deadline(options.timeout)
+                await require_same_code(self.router, run.id, key, graph, deadline)
         except CaravelError as error:
             if has_targets and isinstance(error, IdempotencyKeyError):
                 error.args = (f"{error}. {_CHANGED_TARGET_MESSAGE}",)
             if not (isinstance(error, ClusterUnavailableError) and error.run_id):
                 remove_markers(marker_paths)
             raise
-        if run.is_repeat:
-            remove_markers(marker_paths)
         return run
 
     async def _submit_graph(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:

@@ -125,11 +125,13 @@ class Client:
         """
         from caravel.graph.compiler import compile_keyed_graph
         from caravel.graph.keyed import convert_keyed_graph
+        from caravel.graph.sent_generators import record_sent_generators
 
         run_options, compile_options = split_options(options)
-        compiled_graph = compile_keyed_graph(graph, keys, **compile_options)
-        run_options.bind_key(lambda: convert_keyed_graph(graph, keys, {}))
-        return self._submit_compiled(compiled_graph, run_options)
+        with record_sent_generators(run_options.reuse is not None) as sent:
+            compiled = compile_keyed_graph(graph, keys, sent_generators=sent, **compile_options)
+            run_options.bind_key(lambda: convert_keyed_graph(graph, keys, {}))
+            return self._submit_compiled(compiled, run_options)
 
     def get(self, dsk: Any, keys: Any, *, progress: bool = False, **options: Any) -> Any:
         """A Dask scheduler: `array.compute(scheduler=client.get)`. `options` as `submit_graph`.

@@ -23,6 +23,7 @@ from caravel.graph.dask_adapter.compiler import compile_dask_graph
 from caravel.graph.dask_adapter.directories import remove_markers
 from caravel.graph.dask_adapter.partitions import PartitionTask, PersistedPartition
 from caravel.graph.metadata import load_result_shape
+from caravel.graph.sent_generators import SentGenerators, record_sent_generators
 from caravel.protocol import limits
 from caravel.protocol.dask_limits import RELEASE_TIMEOUT_S
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunFailedError
@@ -58,8 +59,11 @@ class DaskComputation:
 
     def compute_keys(self, dsk: Any, keys: Any, progress: bool) -> Any:
         try:
-            with open_progress_display(progress) as self._on_progress:
-                return self._compute_once(dsk, keys)
+            with (
+                open_progress_display(progress) as self._on_progress,
+                record_sent_generators(self._options.reuse is not None) as generators,
+            ):
+                return self._compute_once(dsk, keys, generators)
         except RunFailedError as error:
             combined_error = combine_errors(error, cause := error.__cause__)
             raise combined_error from (None if combined_error is cause else cause)
@@ -68,12 +72,13 @@ class DaskComputation:
             if self._is_temporary:  # Any other run can continue, or be retried.
                 remove_markers(self._marker_paths)
 
-    def _compute_once(self, dsk: Any, keys: Any) -> Any:
+    def _compute_once(self, dsk: Any, keys: Any, generators: SentGenerators | None) -> Any:
         self._graph = compile_dask_graph(
             dsk,
             keys,
             # Others may read the result of a run that is kept.
             concatenates_in_client=self._is_temporary and self._persisted_runs is None,
+            sent_generators=generators,
             **self._compile_options,
         )
         self._marker_paths += self._graph.marker_paths

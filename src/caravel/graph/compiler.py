@@ -142,13 +142,14 @@ def compile_keyed_graph(
     graph: Mapping[Any, Any],
     keys: Any,
     environment_variables: Mapping[str, str] | None = None,
+    sent_generators: SentGenerators | None = None,
     **task_options: Any,
 ) -> CompiledGraph:
     try:
         outputs = bind_keyed_graph(graph, keys, task_options)
     except RecursionError:
         raise GraphError("a list in graph or keys is nested too deeply") from None
-    return compile_outputs(outputs, environment_variables)
+    return compile_outputs(outputs, environment_variables, sent_generators=sent_generators)
 
 
 def list_output_nodes(outputs: Any) -> list[Node[Any]]:

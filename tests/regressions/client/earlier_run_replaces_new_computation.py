@@ -1,6 +1,6 @@
 # case: K25
 # case: K26
-# case: K30 known-issue: K30
+# case: K30
 """K25, K26 and K30: `reuse` and `idempotency_key` return the outputs of a different computation.
 
 With --control, the difference is in an argument.

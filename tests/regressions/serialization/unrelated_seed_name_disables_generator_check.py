@@ -1,8 +1,8 @@
 # case: variable
 # case: global_seed
 # case: standard
-# case: submit_graph known-issue: N92
-# case: delayed known-issue: N92
+# case: submit_graph
+# case: delayed
 # marks: slow
 """Runs that share one generator draw equal numbers, without an error (N92).
 

@@ -54,7 +54,9 @@ def compile_submission(
         keys = dask.compute(*(lazy_values[index] for index in indices), scheduler=record_graph)
         keys_by_id.update(zip((id(collections[index]) for index in indices), keys, strict=True))
     output_keys = list(keys_by_id.values())
-    graph = compile_dask_graph(entries, output_keys, environment_variables, arrange_nodes)
+    graph = compile_dask_graph(
+        entries, output_keys, environment_variables, arrange_nodes, sent_generators=sent_generators
+    )
     return graph, graph.outputs
 
 

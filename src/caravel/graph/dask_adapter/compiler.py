@@ -32,6 +32,7 @@ from caravel.graph.dask_adapter.exchanges import (
     select_item,
     select_items,
 )
+from caravel.graph.dask_adapter.generator_calls import GeneratorCalls
 from caravel.graph.dask_adapter.locations import cache_array_locations
 from caravel.graph.dask_adapter.operands import OperandClassifier, is_writer_operand
 from caravel.graph.dask_adapter.overwrites import WriteTargets
@@ -45,6 +46,7 @@ from caravel.graph.dask_adapter.updates import UpdatedReads, separate_updated_re
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task, create_item_node
 from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions
+from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import check_task_count
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_NAME_LENGTH
@@ -71,6 +73,7 @@ def compile_dask_graph(
     environment_variables: Mapping[str, str] | None = None,
     arrange_nodes: Callable[[Any], Any] | None = None,
     concatenates_in_client: bool = False,
+    sent_generators: SentGenerators | None = None,
     **options: Any,
 ) -> CompiledDaskGraph:
     """Dask's contract requires that unknown `options` are ignored.
@@ -85,6 +88,8 @@ def compile_dask_graph(
     annotated_graph.add_graph(dsk)
     graph, options_by_key = convert_legacy_graph(annotated_graph), annotated_graph.options_by_key
     output_keys = flatten_keys(keys)
+    if sent_generators is not None:
+        sent_generators.find_tokens = GeneratorCalls(graph).find_tokens
 
     side_effects, has_client = SideEffects(allows_writes=False), arrange_nodes is None
 
@@ -147,7 +152,9 @@ def compile_dask_graph(
                 )
             outputs = arrange_nodes(outputs)
         try:
-            compiled = compile_outputs(outputs, environment_variables)
+            compiled = compile_outputs(
+                outputs, environment_variables, sent_generators=sent_generators
+            )
         except GraphTooLargeError:
             if fuses_stores or not side_effects.allows_writes:
                 raise

@@ -70,6 +70,17 @@ def hash_captured_literals(capture: FunctionCapture, hash_class: Callable[[type]
     return digest.digest()
 
 
+def list_identifying_children(node: PickleNode) -> list[PickleNode]:
+    """Omit the random IDs of libraries' locks and files, and what describes a machine's storage."""
+    if node.opcode not in ("NEWOBJ", "REDUCE") or not (name := get_function_name(node)):
+        return node.children
+    module_name = str(node.children[0].children[0].value)
+    if _is_library_lock_name(module_name, name) or name == "FileIdentity":
+        return []
+    length = get_adapter(module_name).identifying_lengths.get(name)
+    return node.children[2].children[:length] if length and node.children[2:] else node.children
+
+
 def _select_content(
     node: PickleNode, state: list[PickleNode], hash_class: Callable[[type], bytes]
 ) -> tuple[object, list[PickleNode]]:
@@ -80,12 +91,8 @@ def _select_content(
         return node.value, node.children + state
     name, arguments = get_function_name(node), node.children[1].children
     module_name = str(node.children[0].children[0].value) if name else ""
-    if _is_library_lock_name(module_name, name) or name == "FileIdentity":
-        return name, []
-    if (length := get_adapter(module_name).identifying_lengths.get(name)) and len(
-        node.children
-    ) > 2:
-        return name, node.children[2].children[:length]
+    if (children := list_identifying_children(node)) is not node.children:
+        return name, children
     if module_name.startswith("cloudpickle.") and name == "_make_function":
         return name, state
     if not module_name.startswith("caravel."):

@@ -43,13 +43,13 @@ class CodeComparison:
         for name in sorted(old_parts.keys() & new_parts.keys(), key=lambda name: (not name, name)):
             if (old_part := old_parts[name]) != new_parts[name]:
                 kind: RerunKind = "global" if old_part.code == new_parts[name].code else "code"
-                return Difference(kind, _remove_script_name(name))
+                return Difference(kind, remove_script_name(name))
         if (old_spec.setups, old_spec.modules) != (new_spec.setups, new_spec.modules):
             return Difference("setup")
         for name in _iterate_context_differences(old_spec.context, new_spec.context):
             return Difference("context", name)
         for name in sorted(old_parts.keys() ^ new_parts.keys()):
-            return Difference("global", _remove_script_name(name))
+            return Difference("global", remove_script_name(name))
         if old_spec != new_spec:
             return Difference("context", "the data files or the metadata of a local package")
         list_paths = functools.partial(self._hasher.list_module_paths, argument_names=set())
@@ -61,7 +61,7 @@ class CodeComparison:
         return Difference("code")
 
 
-def _remove_script_name(name: str) -> str:
+def remove_script_name(name: str) -> str:
     module_name, _, remainder = name.partition(".")
     return remainder if module_name in SCRIPT_NAMES else name
 

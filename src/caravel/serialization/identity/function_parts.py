@@ -4,8 +4,9 @@ It interprets the instructions as a graph, and runs no code.
 """
 
 import hashlib
+import operator
 import pickletools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 from caravel.serialization.identity.pickles import PickleHasher
@@ -25,7 +26,13 @@ class PartDigests(NamedTuple):
     content: bytes
 
 
-def hash_function_parts(pickle: bytes, buffers: Sequence[bytes]) -> dict[str, PartDigests]:
+_ChildLister = Callable[[PickleNode], list[PickleNode]]
+_get_children: _ChildLister = operator.attrgetter("children")
+
+
+def hash_function_parts(
+    pickle: bytes, buffers: Sequence[bytes], list_children: _ChildLister = _get_children
+) -> dict[str, PartDigests]:
     """Return the digests of each global, and under the name "" those of the function itself."""
     payload, calls = parse_pickle(pickle, buffers)
     parts = {"": payload.children[0]}
@@ -41,7 +48,7 @@ def hash_function_parts(pickle: bytes, buffers: Sequence[bytes]) -> dict[str, Pa
         elif function_name.startswith(("set_", "fill_")) and arguments:
             arguments[0].children += arguments[1:]
     names = {node: name for name, node in parts.items() if node.children}
-    return {name: _hash_part(node, names) for name, node in parts.items()}
+    return {name: _hash_part(node, names, list_children) for name, node in parts.items()}
 
 
 def parse_pickle(pickle: bytes, buffers: Sequence[object]) -> tuple[PickleNode, list[PickleNode]]:
@@ -95,7 +102,9 @@ def _iterate_strings(nodes: list[PickleNode]) -> Iterator[str]:
             yield from _iterate_strings(node.children)
 
 
-def _hash_part(root: PickleNode, names: dict[PickleNode, str]) -> PartDigests:
+def _hash_part(
+    root: PickleNode, names: dict[PickleNode, str], list_children: _ChildLister
+) -> PartDigests:
     """Another global's value counts only by its name, since it is a part of its own."""
     hasher, code_hash, content_hash = PickleHasher(), hashlib.sha256(), hashlib.sha256()
     pending_nodes, indices = [root], dict[PickleNode, int]()
@@ -107,8 +116,9 @@ def _hash_part(root: PickleNode, names: dict[PickleNode, str]) -> PartDigests:
         value = hasher.hash_bytes(node.value) if type(node.value) is bytes else node.value
         if type(value) is bytes and value.endswith(b"code"):
             code_hash.update(value)
-        content_hash.update(ascii((node.opcode, value, len(node.children))).encode())
-        if children := node.children:
+        children = list_children(node)
+        content_hash.update(ascii((node.opcode, value, len(children))).encode())
+        if children:
             indices[node] = len(indices)
             previous_values = (None, *(item.value for item in children))
             pairs = zip(previous_values, children, strict=False)

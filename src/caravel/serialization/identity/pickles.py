@@ -36,7 +36,8 @@ _MARK: _Token = "MARK", None
 
 class PickleHasher:
     def __init__(self) -> None:
-        self.code_names: set[str] = set()  # The globals, attributes and imports of hashed code.
+        # The globals, attributes and imports of hashed code, and its label: `qualname:digest`.
+        self.code_names: set[str] = set()
         self.strings: set[str] = set()
 
     def hash_value(self, data: bytes) -> bytes:
@@ -89,7 +90,9 @@ class PickleHasher:
             # With `reuse`, `data` may be another user's. Any literal may have that prefix too.
             with contextlib.suppress(Exception):
                 code = load_restricted_value(data, (_create_code,))
-                return hashlib.sha256(self._encode_constant(code)).digest() + b"code"
+                digest = hashlib.sha256(self._encode_constant(code)).digest()
+                self.code_names.add(f"{code.co_qualname}:{digest.hex()}")
+                return digest + b"code"
         return hashlib.sha256(remove_random_ids(data)).digest()
 
     def _encode_constant(self, value: object) -> bytes:
