@@ -9,6 +9,7 @@ from typing import Any
 
 import dask
 import dask.array as da
+import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import xarray as xr
@@ -50,12 +51,43 @@ def build_temporal_composite(seed: int) -> xr.DataArray:
     return composite.coarsen(y=4, x=4).mean()
 
 
+def build_rechunk(seed: int) -> da.Array:
+    """Turn 128 scenes of 8 MB into 128 time series."""
+    series = generate_array(seed, (128, 1024, 1024), (1, 1024, 1024)).rechunk((128, 8, 1024))
+    return series.map_blocks(np.max, axis=0, drop_axis=0, dtype=float).sum()
+
+
+def build_halos(seed: int) -> da.Array:
+    scene = generate_array(seed, (12_000, 12_000), 1000)
+    return scene.map_overlap(np.roll, depth=8, boundary="none", shift=8, axis=0).sum()
+
+
+def generate_observations(index: int, seed: int) -> pd.DataFrame:
+    generator, count = np.random.default_rng([seed, index]), 200_000
+    fields = generator.integers(0, 1_000_000, count)
+    bands = {name: generator.random(count) for name in ("red", "nir", "swir")}
+    return pd.DataFrame({"field": fields, **bands})
+
+
+def summarize_fields(frame: pd.DataFrame) -> pd.Series:
+    return pd.Series([frame["field"].nunique() + frame[["red", "nir", "swir"]].sum().sum()])
+
+
+def build_shuffle(seed: int) -> Any:
+    """Shuffle 128 partitions of 8 MB."""
+    frame = dd.from_map(generate_observations, range(128), seed=seed)
+    return frame.shuffle("field").map_partitions(summarize_fields, meta=(None, float)).sum()
+
+
 WORKLOADS = {
     "tree_reduction": build_tree_reduction,
     "matrix_product": build_matrix_product,
     "tall_skinny_qr": build_tall_skinny_qr,
     "svd": build_svd,
     "temporal_composite": build_temporal_composite,
+    "rechunk": build_rechunk,
+    "halos": build_halos,
+    "shuffle": build_shuffle,
 }
 
 
@@ -73,7 +105,9 @@ def main() -> None:
     parser.add_argument("--engine", choices=["caravel", "dask"], default="caravel")
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--method", choices=["p2p", "tasks"], help="of rechunks and shuffles")
     options = parser.parse_args()
+    method_names = ["array.rechunk.method", "dataframe.shuffle.method"] if options.method else []
     with (
         contextlib.closing(load_engine(options.engine).start_cluster(options)) as cluster,
         connect_client(options.engine, cluster.address) as client,
@@ -81,9 +115,10 @@ def main() -> None:
         for name in options.workloads:
             times_s, results = [], []
             for seed in range(options.repeats + 1):
-                collection = WORKLOADS[name](seed)
-                start_time = time.perf_counter()
-                results.append(collection.compute(scheduler=client.get))
+                with dask.config.set(dict.fromkeys(method_names, options.method)):
+                    collection = WORKLOADS[name](seed)
+                    start_time = time.perf_counter()
+                    results.append(collection.compute(scheduler=client.get))
                 times_s.append(time.perf_counter() - start_time)
             for seed, result in enumerate(results):
                 expected = WORKLOADS[name](seed).compute(scheduler="threads")

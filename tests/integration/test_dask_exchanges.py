@@ -10,7 +10,9 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from caravel.graph.dask_adapter import compiler, exchanges
+import caravel
+from caravel.graph.dask_adapter import compiler, exchanges, rechunks
+from caravel.graph.dask_adapter.collections import compile_submission
 from tests.integration.test_payloads import sum_metric
 
 TIMEOUT_S = 300
@@ -58,6 +60,32 @@ def test_array_has_no_task_for_each_piece(client, name):
 def test_halos_with_a_boundary(client, boundary):
     array = build_array((90, 60, 8), (30, 20, 4)).map_overlap(add_neighbors, (2, 1, 1), boundary)
     np.testing.assert_array_equal(run_collection(client, array)[0], array.compute(scheduler="sync"))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_stages_of_a_rechunk_become_one_exchange(monkeypatch, seed):
+    def draw_chunks(length, max_count):
+        cuts = generator.integers(0, length + 1, generator.integers(max_count // 2, max_count))
+        return tuple(
+            np.diff([0, *(sorted(cuts) if seed % 5 == 0 else np.unique(cuts)), length]).tolist()
+        )
+
+    monkeypatch.setattr(rechunks, "MIN_SAVED_ITEMS_PER_PIECE", 1e-9)
+    generator, values = np.random.default_rng(seed), np.arange(60 * 50 * 4).reshape(60, 50, 4)
+    array = da.from_array(values, [*map(draw_chunks, values.shape, (24, 3, 2))]) + 1
+    for counts in [(8, 8, 3), (5, 12, 3), (3, 20, 2)][seed % 2 :]:
+        array = array.rechunk(tuple(map(draw_chunks, values.shape, counts)), threshold=10**6)
+    index = np.s_[: 60 if seed % 3 else 17, 5:]  # Dask then removes some pieces of each block.
+    outputs = compile_submission(array[index] * 2, None)[1]
+    np.testing.assert_array_equal(caravel.run_sequential(outputs), (values + 1)[index] * 2)
+
+
+def test_rechunk_in_stages_has_tasks_only_for_its_first_and_last_chunks(client):
+    array = build_array((40, 60_000), (1, 60_000)).rechunk((40, 1500), 4, 2_500_000)
+    assert sum(name.startswith("rechunk-merge") for name in array.dask.layers) > 2
+    result, task_count = run_collection(client, array.map_blocks(np.sqrt))
+    np.testing.assert_array_equal(result, np.sqrt(array.compute(scheduler="sync")))
+    assert task_count == 81
 
 
 def test_each_byte_of_a_transposition_moves_once(cluster, client):

@@ -10,6 +10,8 @@ MIN_STREAMED_CHUNK_SIZE = 512 * KIB
 # A shuffle with more pieces has further stages. Two of them then fit in `MAX_EDGE_COUNT`.
 MAX_SHUFFLE_PIECE_COUNT = 750_000
 MAX_SHUFFLE_STAGE_COUNT = 5
+# A piece takes as much CPU time as a stage of a rechunk takes for this many items of an array.
+MIN_SAVED_ITEMS_PER_PIECE = 2500
 MAX_FORWARDED_WARNING_COUNT = 100  # Distinct warnings of one run.
 MAX_WARNING_MESSAGE_LENGTH = 2000
 RELEASE_TIMEOUT_S = 2.0  # `Client.close` waits this long for the deletion of persisted runs.

@@ -7,8 +7,7 @@ import itertools
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
-from dask._task_spec import Alias, DataNode, TaskRef, convert_legacy_graph
-from dask._task_spec import Task as DaskTask
+from dask._task_spec import Alias, DataNode, convert_legacy_graph
 from dask.base import get_annotations
 from dask.utils import key_split
 
@@ -37,7 +36,7 @@ from caravel.graph.dask_adapter.locations import cache_array_locations
 from caravel.graph.dask_adapter.operands import OperandClassifier, is_writer_operand
 from caravel.graph.dask_adapter.overwrites import WriteTargets
 from caravel.graph.dask_adapter.partitions import PersistedPartition
-from caravel.graph.dask_adapter.pieces import order_pieces, take_pieces
+from caravel.graph.dask_adapter.pieces import list_pieces, take_pieces
 from caravel.graph.dask_adapter.runtime import run_steps
 from caravel.graph.dask_adapter.shuffles import replace_disk_shuffles
 from caravel.graph.dask_adapter.steps import LocalStepError, Register, SideEffects, StepBuilder
@@ -52,6 +51,9 @@ from caravel.protocol.errors import GraphError, GraphTooLargeError, Serializatio
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.system.garbage_collection import pause_garbage_collection
+
+# Each source with its index, in the order of the inputs, and each one's register, by index.
+_SourceList = tuple[list[tuple[int, Node[Any]]], list[Any]]
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -184,7 +186,7 @@ def compile_dask_graph(
 class _Chain:
     """Dask tasks that become one Caravel task: each is the only reader of the one before it."""
 
-    def __init__(self, input_nodes: list[Any], builder: StepBuilder) -> None:
+    def __init__(self, input_nodes: list[Node[Any]], builder: StepBuilder) -> None:
         self.input_nodes = input_nodes
         self.builder = builder
         self.result: Any = None
@@ -214,7 +216,7 @@ class _GraphConverter:
         self._chains: dict[Hashable, _Chain] = {}
         self._nodes: dict[Hashable, Node[Any]] = {}
         self._item_nodes: dict[Hashable, Node[Any]] = {}
-        self._source_lists: dict[Hashable, list[tuple[int, Node[Any]]]] = {}  # See `list_sources`.
+        self._source_lists: dict[Hashable, _SourceList] = {}
         self._unpositioned_keys: set[Hashable] = set()  # See `Node.has_position`.
         self._source_keys: dict[Hashable, Hashable] = {}  # With aliases resolved.
         self._writing_keys: set[Hashable] = set()  # Tasks that check a marker, and descendants.
@@ -275,14 +277,16 @@ class _GraphConverter:
             node.has_position, self._item_nodes[key] = entry.args[2], node
         elif function is list_sources:
             # The order of the first uses selects the seeds. It is that of Dask's own shuffle.
-            sources = sorted(enumerate(entry.args), key=lambda item: str(item[0]))
-            self._source_lists[key] = [(i, self._finish_chain(item.key)) for i, item in sources]
+            order = sorted(range(len(entry.args)), key=str)
+            nodes = [(index, self._finish_chain(entry.args[index].key)) for index in order]
+            positions = sorted(range(len(order)), key=order.__getitem__)
+            self._source_lists[key] = nodes, [Register(~position) for position in positions]
         elif function is select_items:
-            sources, index = self._source_lists[input_keys[0]], entry.args[1]
-            items = {position: create_item_node(node, index, key) for position, node in sources}
-            chain = self._chains[key] = _Chain([items], StepBuilder([key], self._side_effects))
-            step = DaskTask(key, order_pieces, TaskRef(key))
-            chain.result = chain.builder.add_expression(step, {key: Register(~0)})
+            (nodes, registers), indices = self._source_lists[input_keys[0]], entry.args[1]
+            indices = [indices] * len(nodes) if type(indices) is int else indices
+            items = [create_item_node(source, indices[index], key) for index, source in nodes]
+            chain = self._chains[key] = _Chain(items, StepBuilder([], self._side_effects))
+            chain.result = chain.builder.add_call(list_pieces, registers.copy(), ())
         else:
             return False
         if not self._writing_keys.isdisjoint(input_keys):

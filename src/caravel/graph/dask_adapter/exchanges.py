@@ -32,15 +32,22 @@ def list_sources(*sources: Any) -> tuple[Any, ...]:
     return sources
 
 
-def select_items(sources: Sequence[Any], index: int) -> list[Any]:
-    return [source[index] for source in sources]
+def select_items(sources: Sequence[Any], indices: int | list[int]) -> list[Any]:
+    """`indices` has one for each source, or is the same for all."""
+    indices = [indices] * len(sources) if isinstance(indices, int) else indices
+    return list(map(operator.getitem, sources, indices))
 
 
 def merge_piece_tasks(
     graph: Graph, output_keys: list[Hashable], fixed_keys: Container[Hashable]
 ) -> tuple[Graph, dict[Hashable, Hashable]]:
     """Return the new graph, and the chunk of each added split. `fixed_keys` stay as they are."""
-    graph = select_ancestors(graph, output_keys)
+    graph, chunk_keys = select_ancestors(graph, output_keys), dict[Hashable, Hashable]()
+    if any(type(key) is tuple and key and str(key[0]).startswith("rechunk-") for key in graph):
+        from caravel.graph.dask_adapter.rechunks import merge_rechunk_stages  # It imports NumPy.
+
+        if chunk_keys := merge_rechunk_stages(graph, output_keys, fixed_keys):
+            graph = select_ancestors(graph, output_keys)
 
     def resolve_key(key: Hashable) -> Hashable:
         while type(entry := graph[key]) is Alias:
@@ -56,9 +63,8 @@ def merge_piece_tasks(
         if entry.has_subgraph():
             for piece_key, source_key, call in _list_fused_pieces(entry):
                 pieces[resolve_key(source_key)].append((key, piece_key, call))
-        elif key not in result_keys and (piece := _parse_piece(key, entry)):
+        elif key not in result_keys and (piece := parse_piece(key, entry)):
             pieces[resolve_key(piece[0])].append((key, key, piece[1]))
-    chunk_keys: dict[Hashable, Hashable] = {}
     shared_calls: dict[tuple[str, ...], SharedValue] = {}  # Most chunks of a layer have the same.
     for chunk_key, items in pieces.items():
         if len(items) < 2 or isinstance(graph[chunk_key], DataNode) or chunk_key in fixed_keys:
@@ -78,7 +84,7 @@ def merge_piece_tasks(
             else:
                 item_key = *_as_tuple(chunk_key), "caravel-piece", position
                 graph[item_key] = Task(item_key, select_item, TaskRef(split_key), position, False)
-                graph[key] = _replace_fused_piece(graph[key], piece_key, item_key)
+                graph[key] = replace_fused_piece(graph[key], piece_key, item_key)
     return graph, chunk_keys
 
 
@@ -90,7 +96,7 @@ def _get_name(key: Any) -> str:
     return "halos" if key[0].startswith(_HALO_PREFIX) else str(key[0])
 
 
-def _parse_piece(key: Any, entry: GraphNode) -> tuple[Hashable, _Call] | None:
+def parse_piece(key: Any, entry: GraphNode) -> tuple[Hashable, _Call] | None:
     """Return the key of the chunk and the call, if `entry` only cuts a piece out of it."""
     if not (type(key) is tuple and key and type(key[0]) is str and type(entry) is Task):
         return None
@@ -104,24 +110,32 @@ def _parse_piece(key: Any, entry: GraphNode) -> tuple[Hashable, _Call] | None:
         getattr(function, "__name__", ""),
     ) == ("dask.array.chunk", "getitem")
     is_literal = type(index) is int or (type(index) is tuple and set(map(type, index)) == {slice})
-    if not (is_getter and is_literal and type(source) in (TaskRef, Alias)):
-        return None
-    return source.target if type(source) is Alias else source.key, (function, index)
+    source_key = get_reference_key(source)
+    return (source_key, (function, index)) if is_getter and is_literal and source_key else None
+
+
+def get_reference_key(argument: object) -> Any:
+    """Return None unless `argument` refers to a key."""
+    if type(argument) is Alias:
+        return argument.target
+    return argument.key if type(argument) is TaskRef else None
+
+
+def map_subgraph_inputs(task: Task) -> dict[Any, Any]:
+    """Return the key that each input of a fused task refers to."""
+    _, _, input_keys, *inputs = task.args
+    pairs = zip(input_keys, map(get_reference_key, inputs), strict=True)
+    return {key: source_key for key, source_key in pairs if source_key is not None}
 
 
 def _list_fused_pieces(task: Task) -> list[tuple[Any, Hashable, _Call]]:
     """Return the key, the chunk and the call of each piece that `task` cuts out of an input."""
-    subgraph, _, input_keys, *inputs = task.args
-    sources = {
-        key: item.target if type(item) is Alias else item.key
-        for key, item in zip(input_keys, inputs, strict=True)
-        if type(item) in (TaskRef, Alias)
-    }
-    pieces = ((key, _parse_piece(key, entry)) for key, entry in subgraph.items()) if sources else ()
+    subgraph, sources = task.args[0], map_subgraph_inputs(task)
+    pieces = ((key, parse_piece(key, entry)) for key, entry in subgraph.items()) if sources else ()
     return [(key, sources[x[0]], x[1]) for key, x in pieces if x and x[0] in sources]
 
 
-def _replace_fused_piece(task: Any, piece_key: Hashable, item_key: Any) -> Task:
+def replace_fused_piece(task: Any, piece_key: Hashable, item_key: Any) -> Task:
     subgraph, output_key, input_keys, *inputs = task.args
     subgraph = {key: entry for key, entry in subgraph.items() if key != piece_key}
     read_keys = {key for entry in subgraph.values() for key in entry.dependencies}

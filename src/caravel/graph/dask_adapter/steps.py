@@ -86,11 +86,11 @@ class StepBuilder:
             return expression.func.get_node()
         function, arguments = unpack_call(expression)
         values = [self.add_expression(argument, scope) for argument in arguments]
-        return self._add_call(function, values, tuple(expression.kwargs))
+        return self.add_call(function, values, tuple(expression.kwargs))
 
     def finish_steps(self, result: Any) -> list[Step]:
         if type(result) is not Register or not 0 <= result.index == len(self._steps) - 1:
-            self._add_call(return_value, [result], ())
+            self.add_call(return_value, [result], ())
         return self._side_effects.step_lists.setdefault(tuple(map(id, self._steps)), self._steps)
 
     def _add_subgraph(
@@ -124,7 +124,7 @@ class StepBuilder:
             raise _build_local_step_error(target)  # The chunks that it writes are unknown.
         return ()
 
-    def _add_call(
+    def add_call(
         self, function: Any, values: list[Any], keyword_names: tuple[str, ...]
     ) -> Register:
         operand_ids = [value.index if type(value) is Register else id(value) for value in values]
@@ -140,7 +140,7 @@ class StepBuilder:
         if write.file_system is not None:
             self._side_effects.file_systems[id(write.file_system)] = write.file_system
         if directory := write.get_local_directory():
-            self._add_call(require_marker, [self._side_effects.markers.add_check(directory)], ())
+            self.add_call(require_marker, [self._side_effects.markers.add_check(directory)], ())
 
     def _build_step(
         self, function: Any, values: list[Any], keyword_names: tuple[str, ...], key: Hashable

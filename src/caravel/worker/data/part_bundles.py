@@ -24,6 +24,7 @@ from caravel.worker.data.part_requests import Bundle, BundleCallback, iterate_re
 logger = logging.getLogger(__name__)
 
 _THREAD_COUNT = 2
+_SEGMENTS_PER_WRITE = 64
 _MAX_CONCURRENT_BUNDLE_COUNT = 8  # Each holds the parts that it has read from spill files.
 _MAX_UNTHREADED_SIZE = 1 * MIB  # Up to this size, the event loop copies in about a millisecond.
 
@@ -169,8 +170,13 @@ def _write_segments(segments: list[Segment], buffer: Buffer, arena_descriptor: i
             descriptor = open_without_symlink(buffer.path, os.O_WRONLY)
             stack.callback(os.close, descriptor)
         hasher = xxhash.xxh3_128()
-        for segment in filter(None, segments):
-            write_fully(descriptor, segment, offset)
-            hasher.update(segment)
-            offset += len(segment)
+        for start in range(0, len(segments), _SEGMENTS_PER_WRITE):
+            batch = segments[start : start + _SEGMENTS_PER_WRITE]
+            written_size = os.pwritev(descriptor, batch, offset)
+            for segment in batch:
+                hasher.update(segment)
+                if written_size < len(segment):
+                    skipped_size = max(written_size, 0)
+                    write_fully(descriptor, segment[skipped_size:], offset + skipped_size)
+                offset, written_size = offset + len(segment), written_size - len(segment)
     return hasher.digest()
