@@ -227,6 +227,24 @@ def test_returned_graph_has_item_edges_and_its_result_has_parts(client):
     assert run.get_info().task_count == 1 + 3 * 20 + 1
 
 
+@pytest.mark.parametrize("count", [2, 20])
+def test_returned_graph_takes_an_unchanged_item_from_its_producer(client, count):
+    def delegate_pieces(pieces):
+        pieces[0] += 1000
+        return list_first_values.map([[piece] for piece in pieces])
+
+    scenes = split_scene.map(range(count), count=4, length=20_000)
+    outputs = [
+        call_function.bind(delegate_pieces, [x[column] for x in scenes]) for column in range(4)
+    ]
+    run = client.submit(outputs)
+    expected = np.arange(4 * count).reshape(count, 4).T[..., None]
+    expected[:, 0] += 1000
+    assert run.result(TIMEOUT_S) == expected.tolist()
+    readers = [task for task in run.list_tasks() if task.name == "list_first_values"]
+    assert sum(len({*x.inputs} - {x.parent_index}) for x in readers) == 4 * (count - 1)
+
+
 def test_reuse_compares_keys_and_replay_takes_the_items(client):
     def build_outputs(columns):
         scenes = split_scene.map(range(3), count=4, length=LENGTH)

@@ -1,5 +1,6 @@
 """Gives a task private, writable views of its inputs without copying the large ones."""
 
+import contextlib
 import ctypes
 import functools
 import gc
@@ -129,6 +130,17 @@ class InputReader:
             return self._copy_range(source)
         mapping, source = self._map_range(source)
         return mapping.create_view(source)
+
+    def read_original(self, source: DataSource) -> memoryview:
+        """Return a read-only view of `source` that shows no write to an earlier view."""
+        if isinstance(source, bytes):
+            return memoryview(source)
+        with contextlib.ExitStack() as stack:
+            descriptor = self._arena_descriptor
+            if source.path is not None:
+                descriptor = stack.enter_context(open(source.path, "rb")).fileno()
+            mapping = mmap.mmap(descriptor, source.size, prot=mmap.PROT_READ, offset=source.offset)
+        return memoryview(mapping)
 
     def copy_data(self, source: DataSource) -> bytes:
         return source if isinstance(source, bytes) else bytes(self.read_input(source))

@@ -24,7 +24,7 @@ from caravel.executor.open_writers import flush_writers, has_open_upload
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure, build_exposure_error
-from caravel.executor.selected_inputs import build_item_failure, load_selected_inputs
+from caravel.executor.selected_inputs import TaskSelections, build_item_failure
 from caravel.executor.task_requests import TaskRequests
 from caravel.protocol.errors import GraphError
 from caravel.protocol.executor_messages import (
@@ -316,7 +316,7 @@ class Executor:
             return TaskFailed(build_failure(kind, error, error_prefix))
         finally:
             running_task.inputs, running_task.input_positions = (), None
-            self._item_loader = None
+            self._item_loader = running_task.selected_inputs = None
             shared_state.generators.clear()
             shared_state.guarded_views.clear()
             release_defined_classes()
@@ -355,28 +355,28 @@ class Executor:
             self.heap.prepare_heap(payload_size)
         self._arguments.start_task()
         with ClassScope():
-            inputs, values = self._load_inputs(task)
+            values = self._load_inputs(task)
             if not task.literals:
-                return inputs, *load_arguments(task.arguments, values, ())
+                return values, *load_arguments(task.arguments, values, ())
             literals = LiteralViews(self._reader, task.literals)
             loader = CachingLoader(self._arguments, task, values, literals)
-            return inputs, *load_arguments(task.arguments, values, literals, loader)
+            return values, *load_arguments(task.arguments, values, literals, loader)
 
-    def _load_inputs(self, task: ExecuteTask) -> tuple[list[object], list[object]]:
-        """Return the inputs, and the values to which the arguments refer."""
+    def _load_inputs(self, task: ExecuteTask) -> list[object]:
+        """Return the values to which the arguments refer."""
         read_bytes = self._channel.read_bytes
         if selections := read_selections(task.arguments, len(task.inputs)):
             task.inputs = [bytes(read_bytes(x)) if isinstance(x, int) else x for x in task.inputs]
-            loader = self._item_loader = ItemLoader(task.arguments, selections, task.random_seed)
-            load_input = functools.partial(self._load_input, task)
-            return load_selected_inputs(task, selections, loader, self._reader, load_input)
+            selected = running_task.selected_inputs = TaskSelections(task, selections, self._reader)
+            self._item_loader = selected.loader
+            return selected.load_values(functools.partial(self._load_input, task))
         values: list[object] = []
         for position, item in enumerate(task.inputs):
             source = read_bytes(item) if isinstance(item, int) else item
             values.append(self._load_input(task, position, source))
             # Each source is freed at once, so that a wide join needs memory for one copy only.
             task.inputs[position] = b""
-        return values, values
+        return values
 
     def _load_input(
         self, task: ExecuteTask, position: int, source: DataSource | memoryview

@@ -207,9 +207,11 @@ class ItemNode(Node[Any]):
         return self.container, self.item_key
 
 
-def create_item_node(container: Node[Any], index: int, key: Hashable) -> Node[Any]:
-    """Return a new node for an item of a list, with the state and context at submission."""
-    node = ItemNode(container, index, index, None)
+def create_item_node(container: Node[Any], item_key: object, key: Hashable) -> Node[Any]:
+    """Return a new node for a literal `item_key`, with the state and context at submission."""
+    key_id = item_key if type(item_key) is int else compute_key_id(item_key)
+    assert key_id is not None
+    node = ItemNode(container, item_key, key_id, None)
     node.key = key
     if not Node.was_indexed:  # An assignment would discard the interpreter's caches for the class.
         Node.was_indexed = True

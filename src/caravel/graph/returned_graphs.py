@@ -9,11 +9,12 @@ from caravel.graph.call_keys import compute_call_keys
 from caravel.graph.compiler import BlobTable, build_plan
 from caravel.graph.functions import FunctionTable
 from caravel.graph.keyed import return_value
-from caravel.graph.nodes import Node, task
+from caravel.graph.nodes import Node, create_item_node, task
 from caravel.graph.traversal import OrderedGraph
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.output_forms import ItemReaders
 from caravel.protocol.plan import ReturnedGraph
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.identity.calls import CallHasher
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, serialize_environment
@@ -38,9 +39,17 @@ def serialize_returned_graph(
     result_node, blobs, references = bind_result(value), BlobTable(), ReferenceCollector()
     input_nodes: dict[int, Node[Any]] = {}  # By position. The store replaces them with edges.
 
-    def bind_input(position: int) -> Node[Any]:
-        node = Node(result_node.task, (), binding=result_node.binding)
-        return input_nodes.setdefault(position, node)
+    @functools.cache
+    def bind_input(index: int) -> Node[Any]:
+        selected_inputs = running_task.selected_inputs
+        position, keys = selected_inputs.get_source(index) if selected_inputs else (index, ())
+        node = input_nodes.setdefault(
+            position, Node(result_node.task, (), binding=result_node.binding)
+        )
+        for key in keys:
+            node = create_item_node(node, key, None)
+            node.has_position = False
+        return node
 
     @functools.cache
     def add_environment(context: ClientContext) -> BlobId | None:

@@ -42,7 +42,7 @@ class OrderedGraph:
         def bind_placeholder(position: int) -> Any:
             assert bind_input is not None
             node: Any = bind_input(position)
-            self._placeholders.add(node)
+            self._placeholders.update([node] if node.container is None else [node, node.container])
             return node
 
         self._encoder = ArgumentEncoder(references, bind_input and bind_placeholder)

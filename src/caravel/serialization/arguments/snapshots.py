@@ -237,12 +237,10 @@ def _serialize_as_output(value: object, references: ReferenceCollector | None) -
 def _serialize_whole_value(value: object, references: ReferenceCollector) -> ArgumentSnapshot:
     segments = _serialize_as_output(value, references)
     position = running_task.find_input_position(value)
-    if (
-        position is None
-        or compute_segments_digest(segments) != running_task.input_digests[position]
-    ):
+    digest = b"" if position is None else running_task.get_input_digest(position)
+    if not digest or compute_segments_digest(segments) != digest:
         return ArgumentSnapshot(join_segments(value, segments), None)
-    snapshot = ArgumentSnapshot(running_task.input_digests[position], None)
+    snapshot = ArgumentSnapshot(digest, None)
     snapshot.value, snapshot.is_unchanged_input = value, True
     return snapshot
 

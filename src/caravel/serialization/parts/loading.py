@@ -38,6 +38,7 @@ class ItemLoader:
     def __init__(self, arguments: bytes, selections: Selections, random_seed: bytes) -> None:
         self.drawn_mask = 0  # See `TaskOutput`. It covers the `__getitem__` methods.
         self.failed_keys: list[object] = []  # After an exception, the key that caused it, if any.
+        self.partless_indices: list[int] = []  # The selections that it took from whole values.
         self._record = item_selections.decode_arguments(arguments)
         self._selections = selections
         self._random_seed = random_seed
@@ -69,6 +70,7 @@ class ItemLoader:
                 part = self._find_part(position, key_ids[index], position in whole_values)
                 if part is None:
                     has_other_readers = is_shared(position) or use_counts[position] > 1
+                    self.partless_indices.append(index)
                     values.append(self._load_from_container(index, has_other_readers))
                     continue
             value = deserialize_value(part, mode == SHARED_ITEM)
@@ -104,9 +106,12 @@ class ItemLoader:
         generator_tracker.loaded_generators.extend(earlier_generators)
         return item if data is None else deserialize_value(memoryview(data), mode == SHARED_ITEM)
 
-    def _take_item(self, container: object, index: int) -> object:
+    def get_key(self, index: int) -> object:
         key_id = self._selections.key_ids[index]
-        key = self._keys.get(key_id, key_id)
+        return self._keys.get(key_id, key_id)
+
+    def _take_item(self, container: object, index: int) -> object:
+        key = self.get_key(index)
         if may_draw := type(container) not in _BUILTIN_CONTAINER_TYPES:
             task_seeder.seed_generators(self._build_seed(index))
         self.failed_keys = [key]
