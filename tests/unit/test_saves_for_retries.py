@@ -2,7 +2,8 @@
 
 import pytest
 
-from caravel.protocol.worker_messages import AdoptOutputs, FinishSave
+from caravel.protocol.tasks import BlobReceipt, TaskOutput
+from caravel.protocol.worker_messages import AdoptOutputs, FinishSave, RestoreOutputs
 from caravel.store.runs.restore_plans import PlanRestores
 from tests.run_driver import RunDriver
 
@@ -46,3 +47,14 @@ def test_eviction_of_the_last_unsaved_input_ends_the_run():
     run.table.plan_restores(PlanRestores(run.header.run_id, [(SAVED, 0)], [], []))
     assert [record.status for record in run.context.finished_records] == ["completed"]
     assert not run.table.runs
+
+
+def test_saved_input_has_a_new_generation():
+    """A reader ignores the answer to its report otherwise, and never turns to the store."""
+    run = commit_all_but_the_last_task()
+    previous = run.record.outputs[SAVED]
+    upload = TaskOutput(previous.digest, previous.size, None, 0.0, 0.0, [BlobReceipt(0, 0, 0)])
+    run.apply_command(FinishSave, "holder", SAVED, upload)
+    run.apply_command(RestoreOutputs, "reader", [(SAVED, previous.generation)])
+    [output] = run.context.outbox[0][1].outputs
+    assert output.is_stored and output.generation > previous.generation

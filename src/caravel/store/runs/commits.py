@@ -62,7 +62,9 @@ def finish_save(run: ActiveRun, command: FinishSave) -> None:
     if task_index not in record.unsaved_indices or (output := record.outputs[task_index]) is None:
         return
     if upload and upload.digest == output.digest and not output.is_durable:
-        if run.add_output_blob(output := replace(output), upload):
+        # A reader that cannot fetch it from its holder accepts only a later generation.
+        output = replace(output, generation=output.generation + 1)
+        if run.add_output_blob(output, upload):
             record.outputs[task_index] = output
     elif output.holder != command.worker_id:
         return  # The new holder has a request too.
