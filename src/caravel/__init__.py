@@ -150,9 +150,12 @@ if not TYPE_CHECKING:
 
             if not can_run_nodes():
                 return raise_platform_error
-        module = importlib.import_module(_MODULE_NAMES.get(name, _ERRORS_MODULE_NAME))
-        if name in _CLIENT_NAMES:
-            importlib.import_module("caravel.client.preload")
+        from caravel.system.garbage_collection import pause_garbage_collection
+
+        with pause_garbage_collection():  # Imports create almost no garbage.
+            module = importlib.import_module(_MODULE_NAMES.get(name, _ERRORS_MODULE_NAME))
+            if name in _CLIENT_NAMES:
+                importlib.import_module("caravel.client.preload")
         value = globals()[name] = getattr(module, name)
         return value
 

@@ -1,11 +1,11 @@
 """Decides whose code may run in this process, or in its tasks, when they read a run's values."""
 
 import asyncio
-import dataclasses
 import os
 from collections.abc import Callable, Iterable
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from caravel.client.deadline import Deadline
@@ -27,8 +27,7 @@ class UntrustedValueError(SerializationError):
     """A value of an untrusted user is not plain data."""
 
 
-@dataclasses.dataclass(frozen=True, slots=True)
-class ValueLoader:
+class ValueLoader(msgspec.Struct, frozen=True):
     """Loads the outputs, exceptions and result shape of one run."""
 
     run_id: RunId

@@ -1,9 +1,10 @@
 """The nodes that stand for the outputs of earlier runs."""
 
-import dataclasses
 import functools
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NoReturn, TypeVar
+
+import msgspec
 
 from caravel.graph.nodes import Binding, Node, task
 from caravel.protocol.errors import GraphError
@@ -17,8 +18,7 @@ from caravel.serialization.user_classes.classes import is_imported_class, regist
 T = TypeVar("T")
 
 
-@dataclasses.dataclass(frozen=True, slots=True)
-class OutputSource:
+class OutputSource(msgspec.Struct, frozen=True):
     output: ImportedOutput
     download_data: Callable[[], bytes]  # For `run_sequential`.
 

@@ -1,18 +1,16 @@
 """Stores each distinct literal of a run once."""
 
-from dataclasses import dataclass
-
 from caravel.protocol.limits import (
     LITERAL_PACK_SIZE,
     MAX_INLINE_LITERAL_SIZE,
     MAX_PACKED_LITERAL_SIZE,
 )
+from caravel.protocol.structs import FrozenRecord
 from caravel.serialization.literals.literal_ids import compute_literal_key
 from caravel.serialization.values import BUFFER_ALIGNMENT
 
 
-@dataclass(frozen=True, slots=True)
-class BlobRange:
+class BlobRange(FrozenRecord, frozen=True):
     blob_index: int
     offset: int
     size: int

@@ -29,10 +29,11 @@ _MAX_TEMPORARY_PATH_COUNT = 10_000
 _MAX_SEARCHED_VALUE_COUNT = 1000  # For each object without weak references.
 _MAX_PATH_LENGTH = 4096
 _DELETION_EVENTS = frozenset({"os.remove", "os.rmdir"})
-_DELETION_NAME = re.compile(r"rmtree|rmdir|remove|removedirs|unlink|_cleanup|_rmtree")
+# Only runs of earlier releases need these patterns, so the import does not compile them.
+_DELETION_NAME = r"rmtree|rmdir|remove|removedirs|unlink|_cleanup|_rmtree"
 # A finalizer that calls anything else may write a file.
-_NON_WRITING_NAME = re.compile(
-    rf"{_DELETION_NAME.pattern}|cleanup|close|l?exists|is_?(dir|file|link)|is_symlink|r?glob"
+_NON_WRITING_NAME = (
+    rf"{_DELETION_NAME}|cleanup|close|l?exists|is_?(dir|file|link)|is_symlink|r?glob"
     r"|iterdir|listdir|scandir|walk|join|joinpath|Path|fspath|(abs|real)path|(dir|base)name"
     r"|resolve|with_(name|suffix)|getpid|print|debug|info|warn|warning|error|exception|suppress"
     r"|getattr|hasattr|isinstance|super|type|str|repr|len|list|sorted|reversed|range|format"
@@ -218,15 +219,15 @@ def _unwrap_partial(function: Any) -> Any:
 def _only_deletes(function: Any) -> bool:
     function = _unwrap_partial(function)
     name = getattr(function, "__name__", "")
-    if _DELETION_NAME.fullmatch(name) and not _is_user_function(function):
+    if re.fullmatch(_DELETION_NAME, name) and not _is_user_function(function):
         return True
     owner = getattr(function, "__self__", None)
     names = _list_calls(function, owner if isinstance(owner, type) else type(owner))
-    return any(map(_DELETION_NAME.fullmatch, names)) and not _may_write(names)
+    return any(re.fullmatch(_DELETION_NAME, item) for item in names) and not _may_write(names)
 
 
 def _may_write(called_names: list[str]) -> bool:
-    return not all(map(_NON_WRITING_NAME.fullmatch, called_names))
+    return not all(re.fullmatch(_NON_WRITING_NAME, name) for name in called_names)
 
 
 def _is_user_function(value: Any) -> bool:
