@@ -2,7 +2,7 @@
 # marks: slow
 """With many workers, an output of an unverified type is not stored, although the store is empty.
 
-code-and-values.md: it is stored unless that "would leave a replica less than 8 GiB free, or half of
+stored-outputs.md: it is stored unless that "would leave a replica less than 8 GiB free, or half of
 a smaller disk". But a worker may upload only spare_size / (4 * worker_count) at once, however idle
 the others are. A worker crash then fails a deterministic run (WRK1, VAL15).
 --control: the 31 idle workers of the other pool are absent.
