@@ -24,10 +24,10 @@ LIBRARY_NAME = re.compile(rf"(?<![a-z])({'|'.join(LIBRARY_NAMES)})(?![a-z])", re
 # module of the inline backend.
 ALLOWED_NAMES = {
     "graph/autoreload.py": {"ipython"},
+    "graph/listed_calls.py": {"ipython"},
     "serialization/context/executed_code.py": {"ipython"},
     "serialization/context/imported_modules.py": {"ipython"},
     "serialization/context/inline_backend.py": {"matplotlib"},
-    "serialization/context/listed_calls.py": {"ipython"},
     "serialization/task_state/global_reader.py": {"ipython"},
 }
 

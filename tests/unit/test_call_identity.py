@@ -5,7 +5,7 @@ import pickle
 
 import pytest
 
-from caravel.serialization.identity.pickles import PickleHasher
+from caravel.serialization.pickle_digests import PickleHasher
 from caravel.serialization.user_classes.classes import register_class
 
 

@@ -20,8 +20,8 @@ import numpy as np
 import pytest
 
 from caravel.serialization.adapters.torch_tensors import set_autograd_state
-from caravel.serialization.identity.pickles import PickleHasher
 from caravel.serialization.memory.arrays import build_array, build_transposed_array
+from caravel.serialization.pickle_digests import PickleHasher
 from caravel.serialization.pickling.columns import load_dict_items
 from caravel.serialization.pickling.exceptions import PortableException
 from caravel.serialization.pickling.instances import create_object, fill_object, set_raw_attributes

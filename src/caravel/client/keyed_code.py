@@ -17,6 +17,10 @@ from caravel.client.router import ShardRouter
 from caravel.client.stored_tasks import StoredTasks
 from caravel.graph.call_keys import iterate_task_calls
 from caravel.graph.compiler import CompiledGraph
+from caravel.graph.identity.calls import CallHasher
+from caravel.graph.identity.captured_literals import list_identifying_children
+from caravel.graph.identity.differences import CodeKey, remove_script_name
+from caravel.graph.identity.function_parts import PartDigests, hash_function_parts
 from caravel.protocol.errors import (
     ClusterUnavailableError,
     IdempotencyKeyError,
@@ -27,10 +31,6 @@ from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.run_data_limits import MAX_PAGE_TASK_COUNT
 from caravel.serialization.context.record import ClientContext
-from caravel.serialization.identity.calls import CallHasher
-from caravel.serialization.identity.captured_literals import list_identifying_children
-from caravel.serialization.identity.differences import CodeKey, remove_script_name
-from caravel.serialization.identity.function_parts import PartDigests, hash_function_parts
 from caravel.serialization.modules.stored_environment import decode_environment
 
 

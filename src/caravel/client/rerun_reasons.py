@@ -4,17 +4,17 @@ import collections
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
-from caravel.protocol.client_messages import RerunReason
-from caravel.protocol.identifiers import BlobId
-from caravel.protocol.limits import MAX_NAME_LENGTH
-from caravel.protocol.run_data_limits import MAX_RERUN_REASON_COUNT
-from caravel.serialization.identity.calls import CallHasher
-from caravel.serialization.identity.differences import (
+from caravel.graph.identity.calls import CallHasher
+from caravel.graph.identity.differences import (
     CodeComparison,
     CodeKey,
     Difference,
     find_argument_difference,
 )
+from caravel.protocol.client_messages import RerunReason
+from caravel.protocol.identifiers import BlobId
+from caravel.protocol.limits import MAX_NAME_LENGTH
+from caravel.protocol.run_data_limits import MAX_RERUN_REASON_COUNT
 
 
 class Call(NamedTuple):

@@ -11,6 +11,8 @@ from caravel.client.rerun_reasons import Call, RerunAnalysis
 from caravel.client.stored_tasks import StoredTasks
 from caravel.graph.call_keys import iterate_task_calls, list_arguments
 from caravel.graph.compiler import CompiledGraph
+from caravel.graph.identity.calls import CallHasher
+from caravel.graph.identity.differences import Difference
 from caravel.protocol.client_messages import RerunReason, RunInfo, RunStatus
 from caravel.protocol.dask_limits import UPDATE_TASK_NAME
 from caravel.protocol.errors import IncompatibleVersionError, InvalidArgumentError
@@ -25,8 +27,6 @@ from caravel.protocol.plan import (
 from caravel.protocol.reuse_matching import compute_signature, match_tasks, select_reused_outputs
 from caravel.protocol.run_data_messages import ImportedOutput, ReuseTable, RunImports
 from caravel.protocol.task_graph import TaskGraph
-from caravel.serialization.identity.calls import CallHasher
-from caravel.serialization.identity.differences import Difference
 from caravel.serialization.randomness.reseeding import reseeding_log
 from caravel.system.garbage_collection import pause_garbage_collection
 

@@ -3,9 +3,9 @@
 import itertools
 from collections.abc import Iterator
 
+from caravel.graph.identity.calls import CallHasher
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.plan import Plan, TaskTemplate, unpack_indices
-from caravel.serialization.identity.calls import CallHasher
 
 
 def compute_call_keys(

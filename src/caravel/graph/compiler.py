@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from caravel.graph.configuration_calls import check_configuration_calls
 from caravel.graph.environments import build_environment
 from caravel.graph.functions import FunctionTable
 from caravel.graph.keyed import bind_keyed_graph, return_value
@@ -38,7 +39,6 @@ from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.protocol.run_metadata import RunMetadata, encode_metadata
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.capture import get_extended_context, override_variables
-from caravel.serialization.context.configuration_calls import check_configuration_calls
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.literals.literal_ids import compute_literal_id, compute_literal_ids
 from caravel.serialization.modules.setup_registry import setups

@@ -4,6 +4,7 @@ import sys
 import types
 from collections.abc import Callable, Iterator
 
+from caravel.graph.setup_values import SetupValueMonitor
 from caravel.protocol.errors import GraphError
 from caravel.serialization.modules.code_paths import PASSED_VALUE, CodePaths
 from caravel.serialization.modules.locations import (
@@ -16,7 +17,6 @@ from caravel.serialization.modules.setup_registry import DeferredGlobal, setups
 from caravel.serialization.modules.stored_environment import GlobalName
 from caravel.serialization.task_state.collector import StateCollector
 from caravel.serialization.task_state.references import Root
-from caravel.serialization.task_state.setup_values import SetupValueMonitor
 
 
 def record_deferred_globals(

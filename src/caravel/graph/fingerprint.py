@@ -22,6 +22,11 @@ from caravel.graph.dask_adapter.directories import select_first
 from caravel.graph.dask_adapter.function_names import CONTAINER_FUNCTION_NAMES, FINALIZE_STORE_NAME
 from caravel.graph.dask_adapter.read_monitor import load_chunk
 from caravel.graph.dask_adapter.runtime import Step, run_steps
+from caravel.graph.identity.captured_literals import (
+    hash_captured_literals,
+    is_library_lock,
+    is_local_name,
+)
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task, item_repeat_counts
 from caravel.protocol.errors import GraphError
@@ -29,11 +34,6 @@ from caravel.serialization.adapters.registry import get_adapter
 from caravel.serialization.arguments.decoder import load_with_parts
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
-from caravel.serialization.identity.captured_literals import (
-    hash_captured_literals,
-    is_library_lock,
-    is_local_name,
-)
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.pickling.canonical import ValuePickler
 from caravel.serialization.pickling.pickler import is_class_pickled_by_value

@@ -8,6 +8,7 @@ import msgspec
 from caravel.graph.call_keys import compute_call_keys
 from caravel.graph.compiler import BlobTable, build_plan
 from caravel.graph.functions import FunctionTable
+from caravel.graph.identity.calls import CallHasher
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, create_item_node, task
 from caravel.graph.traversal import OrderedGraph
@@ -16,7 +17,6 @@ from caravel.protocol.output_forms import ItemReaders
 from caravel.protocol.plan import ReturnedGraph
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.record import ClientContext
-from caravel.serialization.identity.calls import CallHasher
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, serialize_environment
 from caravel.serialization.randomness.random_seeds import task_seeder
 from caravel.serialization.task_state.references import ReferenceCollector

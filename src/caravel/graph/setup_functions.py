@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from typing import Any, TypeVar, overload
 
 from caravel.graph.deferred_setups import record_deferred_globals
+from caravel.graph.setup_values import SetupValueMonitor, iterate_resources
 from caravel.graph.signatures import check_signature
 from caravel.graph.traversal import build_serialization_error
 from caravel.protocol.errors import GraphError
@@ -34,7 +35,6 @@ from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.references import Root
 from caravel.serialization.task_state.resource_search import find_pickling_error
 from caravel.serialization.task_state.setup_classes import list_changed_names, record_attributes
-from caravel.serialization.task_state.setup_values import SetupValueMonitor, iterate_resources
 from caravel.serialization.user_classes.classes import describe_class_layout, register_class
 
 F = TypeVar("F", bound=Callable[[], object])

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.identity.pickles import PickleHasher
+from caravel.serialization.pickle_digests import PickleHasher
 from caravel.serialization.user_classes.class_structures import find_local_class
 from caravel.serialization.user_classes.classes import (
     add_imported_class,

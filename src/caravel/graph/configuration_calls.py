@@ -14,11 +14,11 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from caravel.graph.listed_calls import is_listed_call
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.context.distributions import list_required_packages
 from caravel.serialization.context.imported_modules import IMPORT_STATEMENT
-from caravel.serialization.context.listed_calls import is_listed_call
 from caravel.serialization.context.user_code import is_user_file, iterate_frames
 from caravel.serialization.context.user_sources import UserSource, iterate_user_sources
 from caravel.serialization.modules.code_paths import scan_function

@@ -9,7 +9,7 @@ import pickletools
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
-from caravel.serialization.identity.pickles import PickleHasher
+from caravel.serialization.pickle_digests import PickleHasher
 
 _MUTATING_OPCODES = frozenset({"ADDITEMS", "APPEND", "APPENDS", "BUILD", "SETITEM", "SETITEMS"})
 

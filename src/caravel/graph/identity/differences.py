@@ -6,11 +6,11 @@ import os
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from caravel.graph.identity.calls import CallHasher, HashedArguments
+from caravel.graph.identity.function_parts import PartDigests, hash_function_parts
 from caravel.protocol.client_messages import RerunKind
 from caravel.protocol.identifiers import BlobId
 from caravel.serialization.context.record import ClientContext
-from caravel.serialization.identity.calls import CallHasher, HashedArguments
-from caravel.serialization.identity.function_parts import PartDigests, hash_function_parts
 from caravel.serialization.modules.locations import SCRIPT_NAMES
 
 

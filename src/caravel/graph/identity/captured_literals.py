@@ -7,13 +7,13 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from caravel.serialization.adapters.registry import get_adapter
-from caravel.serialization.identity.function_parts import (
+from caravel.graph.identity.function_parts import (
     PickleNode,
     get_function_name,
     parse_pickle,
 )
-from caravel.serialization.identity.pickles import PickleHasher
+from caravel.serialization.adapters.registry import get_adapter
+from caravel.serialization.pickle_digests import PickleHasher
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.stored_function import decode_function
 from caravel.serialization.user_classes.classes import get_package_name, resolve_class

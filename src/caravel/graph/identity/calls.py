@@ -21,13 +21,13 @@ from caravel.serialization.adapters.variables import TOOL_VARIABLE
 from caravel.serialization.arguments.decoder import INDIRECT_FORMAT, Location
 from caravel.serialization.arguments.previews import load_without_code
 from caravel.serialization.context.record import ClientContext
-from caravel.serialization.identity.pickles import PickleHasher
 from caravel.serialization.modules.stored_environment import (
     SEMANTICS_VERSION,
     EnvironmentSpec,
     StoredSetup,
     decode_environment,
 )
+from caravel.serialization.pickle_digests import PickleHasher
 from caravel.serialization.pickling.columns import MARSHAL_VERSION
 from caravel.serialization.task_state.stored_function import StoredFunction, decode_function
 
