@@ -157,6 +157,52 @@ def load_model():
 assert compute(caravel.task(lambda: MODEL.size).bind()) == 9
 assert "network" not in sys.modules
 """
+PROGRAMS["the steps around a reader in another pool do not call it"] = """
+import dask
+
+@caravel.setup(in_client=False)
+def load_model():
+    global MODEL
+    record_call(os.environ.get("CUDA_VISIBLE_DEVICES"))
+    MODEL = 10
+
+class Segmenter:
+    def __call__(self, value):
+        return value * MODEL
+
+def increment(value):
+    return value + 1
+
+@caravel.task
+def apply(function, value):
+    return function(value)
+
+options = {"pool": "gpu", "resources": {"gpu": 1}}
+apply_on_gpu = apply.options(**options)
+with caravel.LocalCluster(workers=1, replicas=1) as cluster, cluster.connect() as client:
+    cluster.add_worker(**options)
+    segmented = apply_on_gpu.bind(Segmenter(), apply.bind(increment, 1))
+    assert compute(apply.bind(increment, segmented)) == 21
+    graph = {"a": (apply, increment, 1), "b": (apply_on_gpu, Segmenter(), "a")}
+    assert client.submit_graph(graph, "b").result(120) == 20
+    loaded = dask.delayed(increment)(1)
+    with dask.annotate(**options):
+        delayed = dask.delayed(Segmenter())(loaded)
+    assert dask.delayed(increment)(delayed).compute(scheduler=client.get) == 21
+    assert {device for device, _ in list_calls()} == {"0"}
+    # A task without resources still calls it for its own argument.
+    assert dask.delayed(Segmenter())(delayed).compute(scheduler=client.get) == 200
+    assert compute(apply.bind(Segmenter(), segmented)) == 200
+"""
+PROGRAMS["its error is no allowed failure"] = """
+@caravel.setup(in_client=False)
+def load_model():
+    global MODEL
+    MODEL = open("missing.pt").read()
+
+with pytest.raises(caravel.RunFailedError, match="missing.pt"):
+    compute(caravel.task(lambda: MODEL, allow_failure=True, retries=0).bind())
+"""
 PROGRAMS["bad definitions are refused"] = """
 class State:
     model = None

@@ -39,7 +39,10 @@ def build_failure(kind: FailureKind, error: BaseException, message_prefix: str) 
         message = message_prefix + "<str() of the exception failed>"
     if isinstance(error, ModuleNotFoundError) and error.name:
         package_name = error.name.partition(".")[0]
-        message += f"; install the package that provides {package_name!r} on every worker"
+        message += (
+            f"; install the package that provides {package_name!r} on every worker, or name it "
+            "in submit(requirements=[...])"
+        )
     message += _describe_unsent_global(error)
     frames = error.__traceback__
     while frames is not None and frames.tb_frame.f_globals.get("__name__") in TASK_CALLER_NAMES:
@@ -54,6 +57,7 @@ def build_failure(kind: FailureKind, error: BaseException, message_prefix: str) 
         _truncate_text(message, _MAX_MESSAGE_SIZE),
         _truncate_text("".join(lines), _MAX_TRACEBACK_SIZE),
         pickled_exception=_pickle_exception(error),
+        is_of_function_load=message_prefix.startswith("cannot load the function"),
     )
 
 

@@ -5,6 +5,7 @@ import operator
 from collections.abc import Hashable
 from typing import Any
 
+from caravel.graph.deferred_readers import narrow_deferred_keys
 from caravel.graph.nodes import Binding, Node, copied_keys
 from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import OrderedGraph, build_serialization_error
@@ -49,6 +50,9 @@ class FunctionTable:
         if graph.generators or any(capture.collector.generators for capture in self.data):
             self._add_generator_checks(sent_generators)
         self._add_item_keys()
+        if any(capture.collector.deferred_keys for capture in self.data):
+            narrow_deferred_keys(graph.nodes, self.bindings, self.data)
+            self.distinct_bindings = list(dict.fromkeys(self.bindings))
 
     def merge_constants(self) -> dict[str, object]:
         """Return by name the constants that the graph's outputs may hold."""

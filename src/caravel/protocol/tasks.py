@@ -221,6 +221,7 @@ class TaskFailure(Record):
     log_text: str = ""
     duration_s: float = 0.0  # For which the attempt held its slots.
     is_of_item: bool = False  # `node[key]` has failed for an input. That is not retried.
+    is_of_function_load: bool = False  # As when a setup function has raised.
 
     def __post_init__(self) -> None:
         self.duration_s = clamp_time(self.duration_s, MAX_DURATION_S)

@@ -167,6 +167,8 @@ def _is_caused_by_task(failure: TaskFailure) -> bool:
     """A fault of the cluster or an unserializable function would fail every task alike."""
     if failure.is_of_item:  # The option of its reader does not cover `node[key]`.
         return False
+    if failure.is_of_function_load:
+        return False
     if failure.kind == "worker_fault":  # Such as EIO, which the function got on several workers.
         return bool(failure.traceback_text)
     is_worker_lost = (failure.kind, failure.type_name) == ("worker_loss", WORKER_LOST_TYPE_NAME)
