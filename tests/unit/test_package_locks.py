@@ -46,6 +46,7 @@ def test_requirements_have_one_canonical_form():
         "numpy===${HOME}",
         "numpy; os_name != ' --no-binary'",
         "numpy==one",
+        "requirements.txt",
         "n" * 201,
         None,
         b"numpy",

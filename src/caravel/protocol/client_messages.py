@@ -199,6 +199,9 @@ class TaskInfo(Record):
     load_s: float | None = None  # In its executor, before `started_at`.
     executor_wait_s: float | None = None  # In its slot, before `load_s`.
     stopped_attempt_at: float | None = None  # The start of an attempt that its run's end stopped.
+    pool: str | None = None  # Its own option. None for its run's pool.
+    resources: Resources = ()
+    has_allowed_failure: bool = False  # Its output is a `caravel.TaskFailure`.
 
 
 class TaskLog(Record):

@@ -61,6 +61,10 @@ def parse_requirement(text: object) -> str:
             "versions, such as 'dask[array]>=2025.4'; options, URLs, paths, markers, '===' and "
             f"over max_length={MAX_REQUIREMENT_LENGTH} characters are refused"
         ) from None
+    if item.name.lower().endswith((".txt", ".in")):  # An index may have "requirements-txt".
+        raise InvalidArgumentError(
+            f"requirements has {text!r:.80}, which is a file name; pass each of its packages"
+        )
     extras = ",".join(sorted(map(canonicalize_name, item.extras)))
     return f"{canonicalize_name(item.name)}{extras and f'[{extras}]'}{item.specifier}"
 

@@ -45,7 +45,7 @@ class ActiveContext:
             if name not in sys.modules:
                 with contextlib.suppress(Exception):
                     importlib.import_module(name)
-        self._options = TaskOptions(context.library_options)
+        self._options = TaskOptions(context.library_options, context.default_option_names)
         self.search_path = SearchPath()
         self.settings = TaskSettings(
             self._options, self._variables, self.working_directory, self._umask

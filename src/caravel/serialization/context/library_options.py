@@ -151,7 +151,10 @@ default_options = DefaultOptions()
 class TaskOptions:
     """Applies the client's options in an executor, to each library as soon as it is imported."""
 
-    def __init__(self, serialized_options: Iterable[tuple[str, bytes]]) -> None:
+    def __init__(
+        self, serialized_options: Iterable[tuple[str, bytes]], default_names: Collection[str] = ()
+    ) -> None:
+        self._default_names = default_names
         self._serialized_options = dict(serialized_options)
         self._searched_names: set[str] = set()
         self.snapshot = default_options.snapshot or OptionSnapshot()
@@ -192,6 +195,9 @@ class TaskOptions:
         try:
             get_option_access(name).write(module, pickle.loads(self._serialized_options[name]))
         except Exception as error:
+            # A requirement may bring a version that lacks an option, and has its own defaults.
+            if name in self._default_names:
+                return
             raise SerializationError(
                 f"cannot apply the client's options of {name}: {type(error).__name__}: {error}"
             ) from error

@@ -109,7 +109,9 @@ def _has_default_numpy_options(numpy: Any, options: dict[str, Any]) -> bool:
 def _write_numpy_options(numpy: Any, options: Options) -> None:
     numpy.seterr(**options["errors"])
     numpy.seterrcall(options["callback"])
-    numpy.set_printoptions(**options["print"])
+    # The run's requirements may select an earlier NumPy than the client's, with fewer options.
+    names = options["print"].keys() & numpy.get_printoptions().keys()
+    numpy.set_printoptions(**{name: options["print"][name] for name in names})
 
 
 def _export_time_zone_path(zoneinfo: Any) -> object:

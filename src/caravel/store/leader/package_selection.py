@@ -21,6 +21,7 @@ from caravel.protocol.package_versions import (
     select_package_versions,
 )
 from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.worker_messages import Register
 from caravel.store.leader.sessions import WorkerRegistry
@@ -40,7 +41,12 @@ def select_run_versions(
                 f"pool={workers[0].pool!r} installs packages; start one with "
                 "`caravel worker --install-packages`"
             )
-        return select_package_versions(client_text, texts, is_complete)
+        try:
+            return select_package_versions(client_text, texts, is_complete)
+        except IncompatibleVersionError as error:
+            if workers[0].pool == DEFAULT_POOL:
+                raise
+            raise IncompatibleVersionError(f"in pool={workers[0].pool!r}, {error}") from None
     if not requirements:
         with contextlib.suppress(IncompatibleVersionError):
             text = select_package_versions(client_text, texts, True)
