@@ -160,8 +160,9 @@ def test_task_that_returned_a_graph_for_a_failure_is_repeated(client, tmp_path):
 
 def test_later_failure_of_the_run_is_reported_first(client, tmp_path):
     run = client.submit(caravel.task(len, retries=0).bind(load_tile.bind(tmp_path, BAD_INDEX)))
-    with pytest.raises(caravel.RunFailedError, match=r"^run \w+ failed in task len"):
+    with pytest.raises(caravel.RunFailedError, match=r"^run \w+ failed in task len") as error:
         run.result(TIMEOUT_S)
+    assert "Allowed to fail: load_tile(" in str(error.value)
     assert [failure.is_allowed for failure in run.list_failures()] == [False, True]
     (tmp_path / "repaired").touch()
     assert run.retry().result(TIMEOUT_S) == TILE_LENGTH
@@ -199,7 +200,12 @@ def test_commands_report_allowed_failures(cluster, client, tmp_path):
     assert "1 of its 25 tasks failed" in run_cli(cluster, "wait", run.id).stderr
     assert "Allowed failures: 1" in run_cli(cluster, "status", run.id).stdout
     assert "tile 3 is corrupt" in run_cli(cluster, "failures", run.id).stdout
+    assert "completed (1 failed)" in run_cli(cluster, "runs", "--limit=1").stdout
+    assert run_cli(cluster, "result", run.id).stderr.startswith("RuntimeWarning: run ")
+    (failed_task,) = [task for task in run.list_tasks() if task.has_allowed_failure]
+    assert "is corrupt" in failed_task.last_error
     (tmp_path / "repaired").touch()
+    assert run_cli(cluster, "replay", run.id).stdout.startswith("array([4, 4,")
     info = json.loads(run_cli(cluster, "retry", run.id, "--wait", "--json").stdout)
     assert get_sum(client.get_run(info["id"])) == FULL_SUM
 

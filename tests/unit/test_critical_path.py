@@ -11,7 +11,7 @@ def build_task(index, inputs, started_at, finished_at, committed_at, **overrides
     fields = dict.fromkeys(field.name for field in msgspec.structs.fields(TaskInfo))
     fields.update(index=index, name="task", inputs=inputs, worker="worker", attempts=1)
     fields.update(started_at=started_at, finished_at=finished_at, committed_at=committed_at)
-    fields.update(commit_index=committed_at, loss_count=0, restore_count=0, cpus=1)
+    fields.update(commit_index=committed_at, loss_count=0, restore_count=0, cpus=1, resources=())
     return TaskInfo(**fields | overrides)
 
 

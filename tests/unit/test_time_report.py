@@ -5,18 +5,18 @@ from msgspec.structs import replace
 
 from caravel.client.critical_path import find_critical_path
 from caravel.client.time_report import build_time_report, select_wait_times
-from caravel.protocol.client_messages import RunStatus
+from caravel.protocol.client_messages import RunStatus, WorkerInfo
 from tests.unit.test_critical_path import RUN_INFO, build_task
 
 
-def build_report(tasks, user_slot_counts=None, slot_count=4):
+def build_report(tasks, user_slot_counts=None, slot_count=4, workers=()):
     tasks = [replace(task, digest="00") for task in tasks]
     finished_at = max(task.committed_at for task in tasks)
     info = replace(
         RUN_INFO, status=RunStatus.COMPLETED, finished_at=finished_at, pool_slot_count=slot_count
     )
     path = find_critical_path(info, tasks)
-    return build_time_report(info, tasks, path, user_slot_counts or {}, {"slow": "east-7"})
+    return build_time_report(info, tasks, path, user_slot_counts or {}, {"slow": "east-7"}, workers)
 
 
 def build_fan_out(durations_by_worker):
@@ -110,3 +110,15 @@ def test_retry_counts_none_of_the_original_executions():
 def test_wait_among_tiny_tasks_does_not_deny_them():
     tasks = [build_task(index, [], index + 1, index + 1.001, index + 1.001) for index in range(99)]
     assert "meanwhile, tasks held fewer than 0.1 of 4 slots" in str(build_report(tasks))
+
+
+def test_tasks_with_a_resource_are_bound_by_it_and_wait_for_it():
+    tasks = build_fan_out({"a": [1] * 10, "b": [1] * 10})
+    tasks = [replace(task, pool="gpu", resources=(("gpu", 1),)) for task in tasks]
+    worker = WorkerInfo("a", "a", 8, 0, 0, 0, False, pool="gpu", resources=(("gpu", 2),))
+    report = build_report(tasks, {"bob": 3}, slot_count=64, workers=[worker])
+    assert report.findings[:2] == [
+        "The run took 10.00 s. The least possible is 10.00 s: "
+        "20.00 s of work on 2 gpu of pool='gpu'.",
+        "9.00 s (90%) waiting for gpu in pool='gpu'; meanwhile, this run held 2.0 of 2 gpu.",
+    ]

@@ -69,8 +69,8 @@ def replay_task(
 
     with open_client(cluster_file) as client:
         run = client.get_run(run_id)
-        if task_index is None and (failure := run.get_info().failure):
-            task_index = failure.task_index
+        if task_index is None and (failures := run.list_failures(limit=1)):
+            task_index = failures[0].task_index
         if task_index is None:
             raise click.BadParameter("is required, as no task has failed", param_hint="INDEX")
         try:

@@ -1,6 +1,7 @@
 """The commands that report on runs and change nothing."""
 
 import time
+import warnings
 from collections.abc import Callable
 from pathlib import Path
 
@@ -150,6 +151,8 @@ def show_result(
 
     from caravel.cli.result_file import pickle_result
 
+    # A source line of Caravel's tells the user nothing about the run's failed tasks.
+    warnings.formatwarning = lambda message, category, *_, **__: f"{category.__name__}: {message}\n"
     if follow and (output_file is not None or is_partial):
         raise click.BadParameter("excludes --output and --partial", param_hint="--follow")
     with open_client(cluster_file) as client:
@@ -238,7 +241,7 @@ def _print_runs(runs: list[RunInfo]) -> None:
                 run.id,
                 run.name,
                 run.user,
-                "failed (cancelled)" if run.is_cancelled else run.status,
+                _describe_status(run),
                 f"{run.committed_count}/{run.task_count}",
                 format_time(run.submitted_at),
                 format_duration((run.finished_at or time.time()) - run.submitted_at),
@@ -246,6 +249,12 @@ def _print_runs(runs: list[RunInfo]) -> None:
             for run in runs
         ],
     )
+
+
+def _describe_status(run: RunInfo) -> str:
+    if run.status == RunStatus.COMPLETED and run.failed_count:
+        return f"completed ({run.failed_count} failed)"
+    return "failed (cancelled)" if run.is_cancelled else run.status
 
 
 def _print_running_tasks(tasks: list[RunningTask]) -> None:

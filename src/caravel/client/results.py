@@ -156,7 +156,8 @@ def describe_failures(
     for item in failures[1:]:
         failure = item.failure
         lines.append(
-            f"Also failed: {item.task_name}({failure.arguments_text}) "
+            f"{'Allowed to fail' if item.is_allowed else 'Also failed'}: "
+            f"{item.task_name}({failure.arguments_text}) "
             f"(task_index={item.task_index}): {failure.type_name}: {failure.message:.200}"
         )
         lines += _describe_upstream_calls(item)

@@ -39,7 +39,9 @@ async def analyze_run(
     slot_counts = sum(map(collections.Counter, shard_counts), collections.Counter[str]())
     names = {worker.id: worker.name for worker in workers}
     tasks = merge_running_tasks(tasks, running_tasks)
-    report = await asyncio.to_thread(build_time_report, info, tasks, path, slot_counts, names)
+    report = await asyncio.to_thread(
+        build_time_report, info, tasks, path, slot_counts, names, workers
+    )
     if (missing_count := len(router.shards) - len(shard_counts)) > 0:
         report.findings.append(f"The slot counts omit {missing_count} shards that did not answer.")
     return RunAnalysis(info, tasks, path, report, names, missing_count)

@@ -9,7 +9,8 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from caravel.client.critical_path import CriticalPath, Phase, get_execution_time
 from caravel.client.formatting import format_duration, format_size
-from caravel.protocol.client_messages import RunInfo, TaskInfo
+from caravel.client.task_demands import Demand, Unit, find_awaited_unit, measure_demands
+from caravel.protocol.client_messages import RunInfo, TaskInfo, WorkerInfo
 from caravel.protocol.identifiers import WorkerId, get_worker_address
 from caravel.protocol.usage_messages import MAX_SAMPLE_TIME_COUNT
 
@@ -78,15 +79,15 @@ def build_time_report(
     path: CriticalPath,
     user_slot_counts: Mapping[str, float],
     worker_names: Mapping[WorkerId, str],
+    workers: Sequence[WorkerInfo] = (),
 ) -> TimeReport:
     """`tasks` include the running ones, from `merge_running_tasks`."""
     durations_s = list(map(get_execution_time, tasks))
     chains_s = _compute_chains_s(tasks, durations_s)
     slot_s = sum(x.cpus * (time_s or 0.0) for x, time_s in zip(tasks, durations_s, strict=True))
-    change_times, own_counts = _count_held_slots(tasks, durations_s)
-    # Workers may have joined since the submission.
-    slot_count = max(info.pool_slot_count, *own_counts, 1)
-    wait_counts = [own_counts[bisect.bisect(change_times, x)] for x in select_wait_times(path)]
+    demands = measure_demands(tasks, info.pool, info.pool_slot_count, workers)
+    own_unit, wait_times = Unit(info.pool, None), select_wait_times(path)
+    slot_count = demands[own_unit].capacity
     function_durations_s = collections.defaultdict[str, float](float)
     worker_durations_s = collections.defaultdict[WorkerId, float](float)
     for segment in path.segments:
@@ -105,9 +106,7 @@ def build_time_report(
         if ratio := _measure_slowness(tasks, worker):
             name = worker_names.get(worker) or get_worker_address(worker)
             slow_workers.append(SlowWorker(worker, name, ratio, duration_s * (1 - 1 / ratio)))
-    min_duration_s, bound_text = max(
-        _list_bounds(tasks, chain_s, slot_s, slot_count), key=lambda x: x[0]
-    )
+    min_duration_s, bound_text = max(_list_bounds(tasks, chain_s, demands), key=lambda x: x[0])
     report = TimeReport(
         path.duration_s,
         min(min_duration_s, path.duration_s),  # Clocks may differ.
@@ -116,16 +115,27 @@ def build_time_report(
         slot_count,
         path.phase_durations_s,
         _sort_descending(function_durations_s),
-        statistics.fmean(wait_counts or [0]),
+        demands[own_unit].compute_mean_count(wait_times),
         _sort_descending(user_slot_counts),
         slow_workers,
     )
     descriptions = _PHASE_DESCRIPTIONS.copy()
     if any(tasks[index].max_concurrency for index in path.task_indices):
         descriptions["queue"] = "waiting because of max_concurrency, or for a slot or an executor"
-    if (share := _measure_loading_share(tasks, select_wait_times(path))) >= 0.5:
+    holders_text = _describe_slot_holders(report)
+    if (unit := find_awaited_unit(tasks, path, info.pool)) != own_unit:
+        descriptions["queue"] = (
+            f"waiting for {unit.resource_name or 'a slot'} in pool={unit.pool!r}"
+        )
+        held_count = demands[unit].compute_mean_count(wait_times)
+        capacity_text = unit.format_count(demands[unit].capacity)
+        holders_text = f"; meanwhile, this run held {held_count:.1f} of {capacity_text}"
+        if not any(worker.pool == unit.pool for worker in workers):
+            holders_text = ", which has no worker now"
+    if (share := _measure_loading_share(tasks, wait_times)) >= 0.5:
         text = f", {share:.0%} of it while other tasks of the run fetched or loaded code and inputs"
         descriptions["queue"] += text
+    descriptions["queue"] += holders_text
     report.findings = [
         _describe_duration(report, info, bound_text),
         *_list_causes(report, descriptions),
@@ -151,31 +161,20 @@ def _compute_chains_s(tasks: Sequence[TaskInfo], durations_s: list[float | None]
 
 
 def _list_bounds(
-    tasks: Sequence[TaskInfo], chain_s: float, slot_s: float, slot_count: int
+    tasks: Sequence[TaskInfo], chain_s: float, demands: Mapping[Unit, Demand]
 ) -> Iterator[tuple[float, str]]:
     """Yield each lower bound of the run's duration, with its description."""
     yield chain_s, "its longest chain of tasks"
-    yield slot_s / slot_count, f"{format_duration(slot_s)} of work on {slot_count} slots"
+    for unit, demand in demands.items():
+        text = f"{format_duration(demand.total_s)} of work on {unit.format_count(demand.capacity)}"
+        pool_text = f" of pool={unit.pool!r}" if len(demands) > 1 else ""
+        yield demand.total_s / demand.capacity, text + pool_text
     limited_times_s = collections.defaultdict[tuple[str, int], float](float)
     for task in tasks:
         if task.max_concurrency:
             limited_times_s[task.name, task.max_concurrency] += get_execution_time(task) or 0.0
     for (name, max_concurrency), time_s in limited_times_s.items():
         yield time_s / max_concurrency, f"{format_duration(time_s)} of {name} at {max_concurrency=}"
-
-
-def _count_held_slots(
-    tasks: Sequence[TaskInfo], durations_s: list[float | None]
-) -> tuple[list[float], list[int]]:
-    """Return the times at which the count changes, and the count before, between and after them."""
-    changes = sorted(
-        change
-        for task, duration_s in zip(tasks, durations_s, strict=True)
-        if duration_s and task.started_at is not None
-        for change in ((task.started_at, task.cpus), (task.started_at + duration_s, -task.cpus))
-    )
-    counts = itertools.accumulate((count for _, count in changes), initial=0)
-    return [change_time for change_time, _ in changes], list(counts)
 
 
 def _measure_loading_share(tasks: Sequence[TaskInfo], times: list[float]) -> float:
@@ -229,8 +228,6 @@ def _list_causes(report: TimeReport, descriptions: Mapping[Phase, str]) -> list[
             text = f"{format_duration(duration_s)} ({share:.0%}) {descriptions[phase]}"
             if phase == "execute":
                 text += _describe_functions(report)
-            elif phase == "queue":
-                text += _describe_slot_holders(report)
             findings.append(f"{text}.")
     findings += [
         f"The worker {worker.name} took {worker.ratio:.1f} times as long as the others for the "

@@ -60,7 +60,7 @@ def build_timeline(analysis: RunAnalysis) -> dict[str, Any]:
 
 def _get_state(task: TaskInfo) -> str:
     if task.digest is not None:
-        return "completed"
+        return "failed" if task.has_allowed_failure else "completed"
     return "failed" if task.started_at is None else "running"
 
 

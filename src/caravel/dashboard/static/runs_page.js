@@ -53,6 +53,7 @@ function createPageLink(label, cursor) {
 
 function createCells(run, now) {
   const tags = [run.is_redacted && "private", run.retry_of && "retry", run.stall_reason && "stalled",
+    run.status === "completed" && run.failed_count && `${run.failed_count} failed`,
     run.pool !== "default" && `pool ${run.pool}`].filter(Boolean);
   return [
     createElement("span", {}, createRunLink(run.id, run.name || "(unnamed)"),
