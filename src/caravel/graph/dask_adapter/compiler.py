@@ -25,17 +25,13 @@ from caravel.graph.dask_adapter.editing import (
     map_keys,
     select_ancestors,
 )
-from caravel.graph.dask_adapter.exchanges import (
-    list_sources,
-    merge_piece_tasks,
-    select_item,
-    select_items,
-)
+from caravel.graph.dask_adapter.exchanges import merge_piece_tasks
 from caravel.graph.dask_adapter.generator_calls import GeneratorCalls
 from caravel.graph.dask_adapter.locations import cache_array_locations
 from caravel.graph.dask_adapter.operands import OperandClassifier, is_writer_operand
 from caravel.graph.dask_adapter.overwrites import WriteTargets
 from caravel.graph.dask_adapter.partitions import PersistedPartition
+from caravel.graph.dask_adapter.piece_tasks import list_sources, select_item, select_items
 from caravel.graph.dask_adapter.pieces import list_pieces, take_pieces
 from caravel.graph.dask_adapter.runtime import run_steps
 from caravel.graph.dask_adapter.shuffles import replace_disk_shuffles

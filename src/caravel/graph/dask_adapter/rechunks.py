@@ -16,7 +16,7 @@ from dask.array.chunk import getitem
 from dask.array.core import concatenate_shaped
 
 from caravel.graph.dask_adapter.editing import Graph
-from caravel.graph.dask_adapter.exchanges import (
+from caravel.graph.dask_adapter.piece_tasks import (
     get_reference_key,
     list_sources,
     map_subgraph_inputs,
