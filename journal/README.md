@@ -15,6 +15,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 ## Scheduling
 
 - [where-the-time-goes](where-the-time-goes.md): The main job on 280 machines beside 0.5.0, and what stands in the way.
+- [stripes-on-machines](stripes-on-machines.md): Stripes and three placement fixes on 91 machines: saving is shorter, and slowdown the same.
 - [real-payloads-on-machines](real-payloads-on-machines.md): Groups that fell apart on 91 machines, and the rate of wide joins.
 - [graph-partition](graph-partition.md): Groups from edges alone, also for two-dimensional neighborhoods.
 - [pools-and-resources](pools-and-resources.md): CPU and GPU tasks in one run, and setup functions for models.

@@ -70,3 +70,5 @@ the share of slow machines exist only at full size: 250 worker machines, 24 stor
 Do [stripes](striped-outputs.md) shorten saving, and do the [three placement fixes](slot-waits.md) shorten the tail, where each replica has its own CPU and link?
 On one machine the stripes' gain depended on an emulated CPU cost, and with saturated cores they lost. A lost collector needs many shards and idle leaders.
 The same 91 machines answer that: the commit before these changes and the one after, alternately, on the new seeds 641, 642 and 643.
+
+[The answer](stripes-on-machines.md): saving is shorter, and slowdown has not changed beyond the noise.

@@ -129,7 +129,7 @@ def submit_arrivals(
             outcome.run_id = submission.run_id
             submission.wait_for_completion()
             latency_s = time.time() - start_time - outcome.arrival_s
-            # If this raises, the latency stays infinite.
+            outcome.error = "unread"  # Until the result is checked, the latency stays infinite.
             outcome.checksum = workflow.compute_checksum(submission.read_outputs())
             outcome.latency_s, outcome.error = latency_s, None
         except Exception as error:
