@@ -90,8 +90,8 @@ class S3Server:
             for socket_path in Path("/tmp").glob(f"seaweedfs-*-{port}.sock"):
                 socket_path.unlink()
 
-    def list_keys(self, cluster_id):
-        bucket = open_bucket(self.config, f"{cluster_id}/0")
+    def list_keys(self, cluster_id, shard_index=0):
+        bucket = open_bucket(self.config, f"{cluster_id}/{shard_index}")
         return [metadata["path"] for metadata in bucket.list().collect()]
 
     def list_open_multipart_uploads(self, cluster_id):

@@ -1,10 +1,13 @@
-"""A run with an allowed failure waits for the saves of inputs, but only for those that can end."""
+"""A run with an allowed failure waits for the saves of inputs, which its retry reads."""
 
 import pytest
+from msgspec.structs import replace
 
+from caravel.protocol.identifiers import generate_retry_run_id
 from caravel.protocol.tasks import BlobReceipt, TaskOutput
 from caravel.protocol.worker_messages import AdoptOutputs, FinishSave, RestoreOutputs
 from caravel.store.runs.restore_plans import PlanRestores
+from caravel.store.runs.retry_records import discard_computed_outputs, discard_tainted_outputs
 from tests.run_driver import RunDriver
 
 SAVED, FAILED, JOIN, SIBLING, LAST = range(5)
@@ -49,12 +52,44 @@ def test_eviction_of_the_last_unsaved_input_ends_the_run():
     assert not run.table.runs
 
 
+def save_input(run):
+    output = run.record.outputs[SAVED]
+    upload = TaskOutput(output.digest, output.size, None, 0.0, 0.0, [BlobReceipt(0, 0, 0)])
+    run.apply_command(FinishSave, "holder", SAVED, upload)
+
+
+def build_retry_record():
+    run = commit_all_but_the_last_task()
+    save_input(run)
+    run.apply_command(FinishSave, "silent", SIBLING, None)
+    run.commit_task("holder", LAST)
+    return run, discard_tainted_outputs(run.record)
+
+
 def test_saved_input_has_a_new_generation():
     """A reader ignores the answer to its report otherwise, and never turns to the store."""
     run = commit_all_but_the_last_task()
     previous = run.record.outputs[SAVED]
-    upload = TaskOutput(previous.digest, previous.size, None, 0.0, 0.0, [BlobReceipt(0, 0, 0)])
-    run.apply_command(FinishSave, "holder", SAVED, upload)
+    save_input(run)
     run.apply_command(RestoreOutputs, "reader", [(SAVED, previous.generation)])
     [output] = run.context.outbox[0][1].outputs
     assert output.is_stored and output.generation > previous.generation
+
+
+@pytest.mark.xfail(strict=True, reason="N801: a retry releases only unverified outputs")
+def test_retry_without_a_failure_releases_the_saved_inputs():
+    run, record = build_retry_record()
+    run.header = replace(run.header, run_id=generate_retry_run_id(run.header.run_id))
+    run.table.add_run(run.header, record.plan, record)
+    run.record = run.get_active_run().record
+    assert run.record.outputs[SAVED].is_stored
+    for task_index in (FAILED, JOIN, SIBLING, LAST):
+        run.commit_task("holder", task_index)
+    assert run.record.status == "completed"
+    assert not run.record.outputs[SAVED].is_stored
+
+
+@pytest.mark.xfail(strict=True, reason="N800: a saved input counts as a checkpoint")
+def test_retry_with_other_package_builds_repeats_the_saved_inputs():
+    _, record = build_retry_record()
+    assert not any(discard_computed_outputs(record, "numpy").outputs)

@@ -62,6 +62,12 @@ def parse_arguments():
         "--pipelines", action="store_true", help="library types, large results, retry and reuse"
     )
     campaign.add_argument(
+        "--features",
+        action="store_true",
+        help="like --pipelines, with items, Dask, allowed failures, literals, pools and packages",
+    )
+    campaign.add_argument("--bucket", action="store_true", help="with --features; needs SeaweedFS")
+    campaign.add_argument(
         "--frequent-maintenance", action="store_true", help="snapshot and collect blobs often"
     )
 
@@ -92,7 +98,10 @@ def parse_arguments():
         command.add_argument("--scale", type=float, default=1.0, help="multiplies large payloads")
         command.add_argument("--run-timeout", type=float, default=LoadSettings.run_timeout_s)
         command.add_argument("--seed", type=int, default=0)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if getattr(arguments, "bucket", False) and (arguments.partitions or not arguments.features):
+        parser.error("--bucket needs --features, and its server is unreachable with --partitions")
+    return arguments
 
 
 def build_load_settings(arguments):
@@ -145,6 +154,18 @@ def run_campaign_command(arguments):
     sizes = (arguments.workers, arguments.slots, arguments.shards, arguments.replicas)
     patches = list_pipeline_patches(arguments.scale) if arguments.pipelines else ()
     patches += FREQUENT_MAINTENANCE if arguments.frequent_maintenance else ()
+    if arguments.features:
+        # Imported here because the other commands need neither Dask nor pytest.
+        from tests.faults.harness.feature_campaign import run_feature_campaign
+
+        options = dict(zip(("workers", "slots", "shards", "replicas"), sizes, strict=True))
+        options |= {"memory_limit": arguments.memory_limit, "uses_network": arguments.partitions}
+        load_settings = build_load_settings(arguments)
+        return print_report(
+            run_feature_campaign(
+                Path(directory), settings, load_settings, patches, arguments.bucket, **options
+            )
+        )
     environment = build_patch_environment(directory, patches)
     options = (arguments.memory_limit, arguments.partitions, environment)
     with FaultCluster(directory, *sizes, *options) as cluster:

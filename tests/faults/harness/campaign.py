@@ -43,10 +43,10 @@ def run_campaign(cluster, settings, load_settings):
     return report, growth_rows
 
 
-def inject_faults(cluster, settings):
+def inject_faults(cluster, settings, further_groups=()):
     """Run the faults and operations of `settings`, and return the sampler of resources."""
     sampler = ResourceSampler(cluster.directory)
-    _Schedule(cluster, settings, sampler).run_threads()
+    _Schedule(cluster, settings, sampler, further_groups).run_threads()
     return sampler
 
 
@@ -74,13 +74,14 @@ def run_step(cluster, record_type, function, generator, waits_for_store):
 class _Schedule:
     """Worker, store and network faults overlap. An operation excludes them all."""
 
-    def __init__(self, cluster, settings, sampler):
+    def __init__(self, cluster, settings, sampler, further_groups):
         self._cluster, self._settings, self._sampler = cluster, settings, sampler
         self._started_at = time.monotonic()
         self._fault_indices = iter(range(settings.fault_count))
         self._stop_request = threading.Event()
         groups = [faults.WORKER_FAULT_WEIGHTS, faults.STORE_FAULT_WEIGHTS]
         groups += [faults.NETWORK_FAULT_WEIGHTS] if cluster.network else []
+        groups += further_groups
         self._fault_groups = [(weights, threading.Lock()) for weights in groups]
         self._operation_lock = threading.Lock()
 

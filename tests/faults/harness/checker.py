@@ -10,7 +10,7 @@ import zlib
 
 import msgspec
 
-from tests.faults.harness.pipeline_promises import PIPELINE_CHECKS
+from tests.faults.harness.pipeline_promises import PIPELINE_CHECKS, count_allowed_failures
 from tests.faults.harness.promises import CHECKS, RunHistory, check_single_execution
 from tests.faults.harness.recording_client import TRANSIENT_ERRORS
 from tests.faults.harness.records import CLUSTER_KEY
@@ -132,6 +132,8 @@ def _count_run(run, report):
     counts["runs"] += 1
     if method := run.graph.get("method"):
         counts[f"runs completed after {method}"] += "completed" in run.final_statuses
+        counts["runs completed with an allowed failure"] += bool(count_allowed_failures(run))
+        counts["runs of Dask"] += run.graph.get("is_dask", False)
         counts["deleted runs"] += len(run.list_answers("delete"))
     counts["runs completed"] += "completed" in run.final_statuses
     if run.failure:

@@ -57,6 +57,7 @@ class FaultCluster:
         memory_limit=DEFAULT_MEMORY_LIMIT,
         uses_network=False,
         environment=None,
+        object_storage=None,
     ):
         self.directory = Path(directory).absolute()
         self.data_directory = self.directory / "data"
@@ -76,7 +77,7 @@ class FaultCluster:
             self.store_hosts = [self._add_host() for _ in range(replicas)]
             self.worker_hosts = [self._add_host() for _ in range(_WORKER_HOST_COUNT)]
             addresses = [list(map(self.reserve_address, self.store_hosts)) for _ in range(shards)]
-            create_cluster(self.data_directory, addresses, use_tls=uses_network)
+            create_cluster(self.data_directory, addresses, uses_network, object_storage)
             for shard_index in range(shards):
                 self.start_shard(shard_index)
             self.wait_until_recovered()

@@ -6,10 +6,18 @@ import types
 from caravel.store.leader.hints.homes import RunHomes
 from caravel.store.leader.lineage_copies import LineageCopies
 from caravel.store.leader.output_imports import OutputCopier
+from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.runs.remainders import RemainderTable
 from caravel.store.runs.table import RunTable
+from caravel.worker.data.content_relay import ContentRelay
+from caravel.worker.data.late_sources import LateSources
+from caravel.worker.data.part_fetcher import PartFetcher
+from caravel.worker.data.part_server import ServedBundles
 from caravel.worker.data.second_sources import SecondSources
+from caravel.worker.execution.output_saving import OutputSaver
+from caravel.worker.execution.output_spreading import OutputSpreader
 from caravel.worker.execution.pin_requests import PinRequests
+from caravel.worker.packages.installer import PackageInstaller
 from caravel.worker.scheduling.moves import TaskMover
 from tests.faults.harness.records import CLUSTER_KEY, append_record
 
@@ -27,6 +35,15 @@ _PATHS = {
     "input sent to a collector": (RunHomes, "route_output", lambda result, *_: result[0]),
     "second source": (SecondSources, "_pop_idle_source", lambda source, _: source),
     "late start": (TaskMover, "move_unstarted_tasks", lambda *_: True),
+    "stripe": (OutputSpreader, "plan_stripes", lambda group, *_: group),
+    "repeated upload": (OutputSpreader, "_start_attempt", lambda _, x, __: len(x.attempts) > 1),
+    "bundle of items": (ServedBundles, "select_parts", lambda *_: True),
+    "repeated request for items": (PartFetcher, "_repeat_request", lambda *_: True),
+    "save for a retry": (OutputSaver, "save_outputs", lambda *_: True),
+    "delayed failure": (RunningTaskReader, "list_attempts", lambda *_: True),
+    "relayed literal": (ContentRelay, "handle_location", lambda _, __, x: x.holder),
+    "late fetch": (LateSources, "_handle_late_source", lambda *_: True),
+    "package installation": (PackageInstaller, "install_packages", lambda *_: True),
 }
 
 

@@ -23,31 +23,39 @@ def run_pipeline_campaign(cluster, settings, load_settings):
     """Return the checker's report. The nodes need `list_pipeline_patches`."""
     with PipelineLoad(cluster.cluster_file, cluster.directory, load_settings) as load:
         inject_faults(cluster, settings)
-    timeout_s, replica_names = load_settings.run_timeout_s, cluster.list_replicas()
+    return check_stored_runs(cluster, load.kept_runs, settings, load_settings.run_timeout_s)
+
+
+def check_stored_runs(cluster, kept_runs, settings, timeout_s, list_bucket_keys=None):
+    """A backup of the replicas has no blobs of a bucket, so such a cluster is not restored."""
+    replica_names = cluster.list_replicas()
     backup_directory = cluster.data_directory / "backup"
 
     def read_kept_runs():
         cluster.start_nodes(list(cluster.specs))
         cluster.wait_until_recovered()
         with contextlib.closing(PipelineClient(cluster.cluster_file, cluster.directory)) as client:
-            for run in load.kept_runs:
+            for run in kept_runs:
                 client.read_final_state(run.key, run.run_id, timeout_s, includes_tasks=False)
 
     _erase_replicas_in_turn(cluster)
     cluster.stop_nodes(list(cluster.specs))
     read_kept_runs()
-    cluster.stop_nodes(replica_names, signal.SIGTERM)
-    for name in replica_names:
-        shutil.copytree(cluster.get_directory(name), backup_directory / name)
-    cluster.start_nodes(replica_names)
-    leaks = _delete_all_runs(cluster, timeout_s)
-    cluster.stop_nodes(cluster.list_workers())
-    cluster.stop_nodes(replica_names, signal.SIGTERM)
-    for name in replica_names:
-        shutil.rmtree(cluster.get_directory(name))
-        (backup_directory / name).rename(cluster.get_directory(name))
-    read_kept_runs()
-    leaks += _delete_all_runs(cluster, timeout_s)
+    if list_bucket_keys:
+        leaks = _delete_all_runs(cluster, timeout_s, list_bucket_keys)
+    else:
+        cluster.stop_nodes(replica_names, signal.SIGTERM)
+        for name in replica_names:
+            shutil.copytree(cluster.get_directory(name), backup_directory / name)
+        cluster.start_nodes(replica_names)
+        leaks = _delete_all_runs(cluster, timeout_s)
+        cluster.stop_nodes(cluster.list_workers())
+        cluster.stop_nodes(replica_names, signal.SIGTERM)
+        for name in replica_names:
+            shutil.rmtree(cluster.get_directory(name))
+            (backup_directory / name).rename(cluster.get_directory(name))
+        read_kept_runs()
+        leaks += _delete_all_runs(cluster, timeout_s)
     report = check_cluster(cluster, settings.time_margin_s)
     for leak in leaks:
         report.add_violation("leak", leak)
@@ -67,7 +75,7 @@ def _erase_replicas_in_turn(cluster):
         cluster.wait_until_recovered()
 
 
-def _delete_all_runs(cluster, timeout_s):
+def _delete_all_runs(cluster, timeout_s, list_bucket_keys=None):
     """Return a description of each replica that still has blobs after `timeout_s`."""
     cluster.wait_until_recovered()
     with caravel.connect(cluster.cluster_file) as client:
@@ -77,12 +85,19 @@ def _delete_all_runs(cluster, timeout_s):
             run.delete()
 
     def list_leaks():
+        if list_bucket_keys:
+            return list_bucket_keys()
         directories = list(map(cluster.get_directory, cluster.list_replicas()))
         for find_blobs in (spreading.list_output_blobs, spreading.count_small_blobs):
             if leaks := [f"{path}: {blobs}" for path in directories if (blobs := find_blobs(path))]:
                 return leaks
         return []
 
+    return wait_for_leaks_to_end(list_leaks, timeout_s)
+
+
+def wait_for_leaks_to_end(list_leaks, timeout_s):
+    """Return those that remain after `timeout_s`."""
     with contextlib.suppress(AssertionError, TimeoutError):
         wait_until(lambda: not list_leaks(), timeout_s, interval_s=0.5)
     return list_leaks()

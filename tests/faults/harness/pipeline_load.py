@@ -26,7 +26,11 @@ class PipelineRun:
     run_id: str
     pipeline: Pipeline
     is_completed: bool = False
+    has_allowed_failure: bool = False
     is_deleted: bool = False  # From the start of the request on.
+
+    def compute_output_tokens(self):
+        return self.pipeline.compute_output_tokens(self.has_allowed_failure)
 
 
 class PipelineClient(RecordingClient):
@@ -44,6 +48,7 @@ class PipelineClient(RecordingClient):
                 nodes = pipeline.build_nodes(self._client, self._task_directory)
                 reuse = sources[0].run_id if method == "reuse" else None
                 options = {"name": key, "reuse": reuse, "idempotency_key": idempotency_key}
+                options["requirements"] = pipeline.list_requirements()
                 return {"run_id": self._client.submit(nodes, **options).id}
             finally:
                 graph["is_source_deleted"] = any(source.is_deleted for source in sources)
@@ -74,11 +79,12 @@ class PipelineLoad(Load):
             candidates = [
                 run
                 for run in self.kept_runs
-                if (run.is_completed if method == "get_output" else not run.pipeline.has_imports())
+                if run.pipeline.steps
+                and (run.is_completed if method == "get_output" else not run.pipeline.has_imports())
             ]
         if method == "new" or not candidates:
             method, sources = "new", []
-            pipeline = generate_pipeline(generator, self._settings.scale)
+            pipeline = self._generate_pipeline(generator)
         elif method == "reuse":
             sources = [generator.choice(candidates)]
             pipeline = sources[0].pipeline.edit_outputs(generator)
@@ -87,18 +93,21 @@ class PipelineLoad(Load):
             imports = [
                 ImportedOutput(source.run_id, index, token)
                 for source in sources
-                for index, token in enumerate(source.pipeline.compute_output_tokens())
+                for index, token in enumerate(source.compute_output_tokens())
                 if index == 0 or generator.random() < 0.4
             ]
             pipeline = generate_importing_pipeline(imports, generator, self._settings.scale)
         while run := self._complete_run(client, generator, pipeline, method, sources):
-            if run.is_completed or generator.random() < 0.1:
+            if (run.is_completed and not run.has_allowed_failure) or generator.random() < 0.1:
                 break
             method, sources = "retry", [run]
         with self._lock:
             final_runs = [run for run in self.kept_runs if self._is_final(run)]
         for run in generator.sample(final_runs, max(len(final_runs) - _MAX_KEPT_RUN_COUNT, 0)):
             self._delete_run(client, run)
+
+    def _generate_pipeline(self, generator):
+        return generate_pipeline(generator, self._settings.scale)
 
     def _complete_run(self, client, generator, pipeline, method, sources):
         """Return the final run, or None if it was not saved."""
@@ -119,8 +128,9 @@ class PipelineLoad(Load):
             time.sleep(generator.uniform(0, 2))
             client.cancel_run(key, run.run_id)
         client.read_final_state(key, run.run_id, self._settings.run_timeout_s)
-        status = client.read_status(key, run.run_id).get("status")
-        run.is_completed = status == "completed"
+        record = client.read_status(key, run.run_id)
+        run.has_allowed_failure = bool(record.get("failed_count"))
+        run.is_completed = (status := record.get("status")) == "completed"
         self.finished_runs.append((key, run.run_id))
         return run if status else None
 

@@ -3,13 +3,25 @@
 from tests.faults.harness import promises
 
 
+def count_allowed_failures(run):
+    records = [item for item in run.list_answers("status") if item["status"] == "completed"]
+    return max((record["failed_count"] for record in records), default=0)
+
+
+def check_allowed_failures(run):
+    """A pipeline has at most one, which occurs only while its gate is closed."""
+    if (count := count_allowed_failures(run)) > (not run.graph["is_gate_open"]):
+        yield "failure", f"a run after method={run.graph['method']} has failed_count={count}"
+
+
 def check_pipeline_result(run):
     results = {repr(item["outputs"]): item["outputs"] for item in run.list_answers("result")}
     if len(results) > 1:
         yield "P4", f"the result changed between reads: {list(results)}"
+    expected = run.graph["tokens_after_failure" if count_allowed_failures(run) else "tokens"]
     for outputs in results.values():
-        if (tokens := [token for token, _ in outputs]) != run.graph["tokens"]:
-            yield "P2", f"result={tokens} differs from the sequential result={run.graph['tokens']}"
+        if (tokens := [token for token, _ in outputs]) != expected:
+            yield "P2", f"result={tokens} differs from the sequential result={expected}"
         provenance = {
             tuple(entry)
             for index, (_, entries) in enumerate(outputs)
@@ -51,6 +63,7 @@ PIPELINE_CHECKS = (
     promises.check_error_types,
     check_pipeline_result,
     check_pipeline_failure,
+    check_allowed_failures,
     check_sources_are_found,
     check_own_deletion,
 )

@@ -7,6 +7,7 @@ the committed remainder gives a result with two nonces for one task.
 
 import logging
 import os
+import signal
 import time
 import zlib
 
@@ -16,6 +17,9 @@ import caravel
 from tests.faults.harness.records import append_record
 from tests.faults.harness.values import compute_token, decode_value, encode_value
 
+FAILURE_TOKEN = "failed"
+PACKAGE_NAME = "tile_library"
+_PACKAGE_NUMBER = 65_535  # In a provenance, the nonce of this task number is the package's version.
 _MASKED_SIZE = 8192
 _RASTER_WIDTH = 512
 
@@ -24,6 +28,12 @@ def compute_step(directory, key, number, step, inputs):
     append_record(directory, "executions", key, {"type": "execution", "number": number})
     if step["is_gate"] and not os.path.exists(get_gate_path(directory, key)):
         raise ArithmeticError("this task fails until the run is retried")
+    if step["allowed_failure"] and not os.path.exists(get_gate_path(directory, key)):
+        if step["allowed_failure"] == "crash":
+            os.kill(os.getpid(), signal.SIGKILL)
+        raise ValueError("this tile is corrupt")
+    if step["pool"] and not step["is_returned"]:
+        assert os.environ["CUDA_VISIBLE_DEVICES"] == ("0" if step["uses_gpu"] else "")
     decoded_values = [describe_value(value) for value in inputs]
     token = compute_token(key, number, [token for token, _ in decoded_values], step["version"])
     provenance = {entry for _, entries in decoded_values for entry in entries}
@@ -31,9 +41,24 @@ def compute_step(directory, key, number, step, inputs):
         provenance.clear()  # Its task numbers are those of another graph.
     if step["is_checkpoint"]:
         provenance.add((number, _draw_nonce()))
+    if step["imports_package"]:
+        import tile_library
+
+        provenance.add((_PACKAGE_NUMBER, int(tile_library.VERSION)))
     time.sleep(step["duration_s"])
-    data = encode_value(token, provenance, step["size"])
-    return _wrap_data(data, step["form"], None if step["is_checkpoint"] else number)
+    session = {"number": None if step["is_checkpoint"] else number, "nonce": _draw_nonce()}
+
+    def build_value(value_token):
+        data = encode_value(value_token, provenance, step["size"])
+        return _wrap_data(data, step["form"], session)
+
+    if item_count := step["item_count"]:
+        return {index: build_value(compute_item_token(token, index)) for index in range(item_count)}
+    return build_value(token)
+
+
+def compute_item_token(token, item_index):
+    return compute_token(token, item_index, [], None)
 
 
 def return_step(*arguments):
@@ -46,6 +71,8 @@ def get_gate_path(directory, key):
 
 def describe_value(value):
     """Return the token and the provenance, which includes the value's own nonce."""
+    if isinstance(value, caravel.TaskFailure):
+        return FAILURE_TOKEN, []
     entries = []
     if type(value) is tuple:
         value, session = value
@@ -65,9 +92,9 @@ def _draw_nonce():
     return int.from_bytes(os.urandom(4))
 
 
-def _wrap_data(data, form, number):
+def _wrap_data(data, form, session_fields):
     array = np.frombuffer(data, "uint8").copy()
-    session = logging.makeLogRecord({"number": number, "nonce": _draw_nonce()})
+    session = logging.makeLogRecord(session_fields)
     builders = {
         "bytes": lambda: data,
         "array": lambda: array,
@@ -76,7 +103,7 @@ def _wrap_data(data, form, number):
         "array with session": lambda: (array, session),
         "masked with session": lambda: (_append_masked_noise(array), session),
         "bytes with session": lambda: (data, session),
-        "raster": lambda: _read_as_raster(array, number),
+        "raster": lambda: _read_as_raster(array, session.number),
     }
     return builders[form]()
 

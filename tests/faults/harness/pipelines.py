@@ -1,6 +1,8 @@
 """The graphs of the pipeline load: a body of intermediates, then a layer of large results."""
 
 import dataclasses
+import functools
+import operator
 import secrets
 
 import caravel
@@ -12,7 +14,8 @@ from tests.faults.harness.graphs import (
     build_stencil,
     choose_weighted,
 )
-from tests.faults.harness.values import compute_token
+from tests.faults.harness.pipeline_tasks import compute_item_token
+from tests.faults.harness.values import compute_token, encode_value
 
 _FORM_WEIGHTS = {
     "bytes": 1,
@@ -42,6 +45,12 @@ class Step:
     is_gate: bool = False  # It fails until its file exists.
     is_returned: bool = False
     reads_other_run: bool = False
+    item_count: int = 0  # If set, its output is a dict, of which each reader takes one item.
+    allowed_failure: str | None = None  # "exception" or "crash", until the gate's file exists.
+    literal: tuple[str, int] | None = None  # The token and the size of a further argument.
+    pool: str | None = None
+    uses_gpu: bool = False
+    imports_package: bool = False
 
 
 @dataclasses.dataclass(frozen=True)
@@ -67,26 +76,46 @@ class Pipeline:
                 continue
             function = "return_step" if step.is_returned else "compute_step"
             options = {"name": f"{function} {step.form}", "checkpoint": step.is_checkpoint}
+            options |= {"pool": step.pool, "allow_failure": bool(step.allowed_failure)}
+            options |= {"resources": {"gpu": 1}} if step.uses_gpu else {}
             task = caravel.task(getattr(pipeline_tasks, function), retries=0, **options)
-            inputs = [nodes[index] for index in step.inputs]
+            inputs = self._select_inputs(number, nodes, operator.getitem)
+            inputs += [_build_literal(*step.literal)] if step.literal else []
             nodes.append(task.bind(str(directory), self.key, number, vars(step), inputs))
         return [nodes[number] for number in self.outputs]
 
-    def compute_output_tokens(self):
+    def compute_output_tokens(self, has_failed=False):
+        """With `has_failed`, return those of a run in which the allowed failure has occurred."""
         tokens = []
         for number, step in enumerate(self.steps):
             if isinstance(step, ImportedOutput):
                 tokens.append(step.token)
+            elif has_failed and step.allowed_failure:
+                tokens.append(pipeline_tasks.FAILURE_TOKEN)
             else:
-                input_tokens = [tokens[index] for index in step.inputs]
+                input_tokens = self._select_inputs(number, tokens, compute_item_token)
+                input_tokens += [step.literal[0]] if step.literal else []
                 tokens.append(compute_token(self.key, number, input_tokens, step.version))
         return [tokens[number] for number in self.outputs]
+
+    def _select_inputs(self, number, values, select_item):
+        return [
+            select_item(values[index], number % item_count)
+            if (item_count := getattr(self.steps[index], "item_count", 0))
+            else values[index]
+            for index in self.steps[number].inputs
+        ]
+
+    def list_requirements(self):
+        is_needed = any(getattr(step, "imports_package", False) for step in self.steps)
+        return [pipeline_tasks.PACKAGE_NAME] if is_needed else None
 
     def build_record(self):
         steps = [step for step in self.steps if isinstance(step, Step)]
         return {
             "kind": "pipeline",
             "tokens": self.compute_output_tokens(),
+            "tokens_after_failure": self.compute_output_tokens(has_failed=True),
             "imported_indices": [
                 index
                 for index, number in enumerate(self.outputs)
@@ -104,6 +133,11 @@ class Pipeline:
         for number in generator.sample(self.outputs, len(self.outputs) // 3):
             steps[number] = dataclasses.replace(steps[number], version=steps[number].version + 1)
         return dataclasses.replace(self, steps=steps)
+
+
+@functools.cache
+def _build_literal(token, size):
+    return encode_value(token, (), size)
 
 
 def generate_pipeline(generator, scale):
@@ -129,7 +163,7 @@ def generate_pipeline(generator, scale):
     ]
     if shape_name == "broadcast":
         steps[0] = Step([], _BROADCAST_SIZE, forms[0])
-    return _add_results(steps, generator, scale)
+    return add_results(steps, generator, scale)
 
 
 def generate_importing_pipeline(imports, generator, scale):
@@ -138,11 +172,11 @@ def generate_importing_pipeline(imports, generator, scale):
     read_numbers, kept_numbers = range(0, len(steps), 2), range(1, len(steps), 2)
     form = choose_weighted(generator, _FORM_WEIGHTS)
     steps += [Step([number], 150_000, form, 0.1, reads_other_run=True) for number in read_numbers]
-    pipeline = _add_results(steps, generator, scale, first_number=len(imports))
+    pipeline = add_results(steps, generator, scale, first_number=len(imports))
     return dataclasses.replace(pipeline, outputs=[*pipeline.outputs, *kept_numbers])
 
 
-def _add_results(steps, generator, scale, first_number=0):
+def add_results(steps, generator, scale, first_number=0):
     """A gate follows the first half of the results, so that a retry has some to keep.
 
     Each result also reads an early intermediate, which must therefore outlive its first reader.

@@ -57,6 +57,7 @@ class RecordingClient:
             return {
                 "status": info.status,
                 "committed_count": info.committed_count,
+                "failed_count": info.failed_count,
                 "finished_at": info.finished_at,
                 "failure": failure and [failure.kind, info.failure.task_name, failure.message],
             }

@@ -31,6 +31,11 @@ def stripe_small_outputs():
     return patch.multiple(output_spreading, MIN_STRIPED_SIZE=16, MIN_STRIPE_SIZE=1)
 
 
+def stripe_medium_outputs():
+    """A load then has stripes beside whole blobs with pins."""
+    return patch.multiple(output_spreading, MIN_STRIPED_SIZE=500_000, MIN_STRIPE_SIZE=100_000)
+
+
 def collect_orphan_blobs_soon():
     """A loaded machine can delay an abandoned upload beyond its writer's request to delete it."""
     return patch.object(collector, "ORPHAN_DELAY_S", 15.0)
