@@ -27,12 +27,13 @@ def hash_model(index, model):
 
 @pytest.mark.slow
 def test_relayed_models_are_intact_under_faults():
-    generator, runs = random.Random(0), []
+    generator, runs, received_sizes = random.Random(0), [], []
     with (
         caravel.LocalCluster(workers=7, slots=1, shards=1, memory_limit=64 * MIB) as cluster,
         cluster.connect() as client,
     ):
         for seed in range(12):
+            received_sizes.append(sum_metric(cluster, "received_bytes_total"))
             model = create_model(seed)
             if seed % 2:
                 (source_run := client.submit(caravel.task(create_model).bind(seed))).wait(120)
@@ -52,4 +53,6 @@ def test_relayed_models_are_intact_under_faults():
         for seed, run in runs:
             digest = xxhash.xxh3_64_intdigest(create_model(seed))
             assert run.result(300) == [(index, digest) for index in range(21)]
+        # No task has another input. A restart resets a worker's counter, so each sample counts.
+        assert max(*received_sizes, sum_metric(cluster, "received_bytes_total")) >= 8 * MIB
         wait_until(lambda: sum_metric(cluster, "active_fetches") == 0)
