@@ -84,7 +84,8 @@ The goal was 0.5. The times include generating the data. A cluster's first rechu
 
 A check of 1 GB against a run of the same bytes without pieces, plus 20 µs for each piece, allows twice that time. Through `node[key]` the ratios were 1.2-1.5 at 200 x 200, and 1.5 at 500 x 500.
 Through a rechunk they were 1.7-2.1 and 1.0-1.5. The former includes 0.6 s in which a new cluster imports Dask, and 0.3 s in which Dask builds its graph.
-A shuffle of 5,000 partitions has 15,042 tasks, and took 45 s with its cluster's start.
+A shuffle of 5,000 partitions has 15,042 tasks, and took 45 s with its cluster's start. While the whole test suite ran on the same cores, that took 157 s,
+the rechunk of 200 x 200 had ratios of 2.8 and 3.1, and the check of 1,000 x 1,000 did not end within 80 s.
 
 ## What stands in the way
 
