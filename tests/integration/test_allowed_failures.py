@@ -231,3 +231,11 @@ def test_failure_survives_the_loss_of_the_leader_and_of_the_holders(tmp_path):
         assert take_calls(tmp_path)[f"load-{BAD_INDEX}"] == 2
         (tmp_path / "repaired").touch()
         assert get_sum(run.retry()) == FULL_SUM
+
+
+def test_replay_finds_the_allowed_failure_of_a_cancelled_run(cluster, client, tmp_path):
+    run = client.submit(wait_for_file.bind(load_tile.bind(tmp_path, BAD_INDEX), tmp_path / "never"))
+    wait_until(lambda: run.get_info().committed_count == 1)
+    run.cancel()
+    (tmp_path / "repaired").touch()
+    assert run_cli(cluster, "replay", run.id).stdout.startswith("array([4, 4,")

@@ -119,3 +119,37 @@ def test_report_omits_the_slot_counts_if_no_shard_sends_them_in_time(client, mon
     assert [task.name for task in analysis.tasks] == ["abs"]
     assert analysis.missing_shard_count
     assert "did not answer" in analysis.report.findings[-1]
+
+
+@pytest.fixture(scope="module")
+def gpu_wait_reports(tmp_path_factory):
+    """By pool: the report of a task that waited while bob held the GPU and ada the other slot."""
+    path = tmp_path_factory.mktemp("gpu") / "release"
+    options = {"default": {}, "gpu": {"pool": "gpu", "resources": {"gpu": 1}}}
+    with (
+        caravel.LocalCluster(workers=1, slots=1, replicas=1) as cluster,
+        cluster.connect() as client,
+    ):
+        cluster.add_worker(**options["gpu"])
+        blocking_runs = [
+            client.submit(hold_slots.options(cpus=1, **options[pool]).bind(path), user=user)
+            for pool, user in (("default", "ada"), ("gpu", "bob"))
+        ]
+        for run in blocking_runs:
+            next(run.iter_logs())
+        runs = {pool: client.submit(add.options(**options[pool]).bind(1, 2)) for pool in options}
+        wait_until(lambda: runs["gpu"].explain_time().duration_s > 2)
+        path.touch()
+        for run in (*blocking_runs, *runs.values()):
+            run.wait()
+        return {pool: run.explain_time() for pool, run in runs.items()}
+
+
+def test_wait_does_not_name_a_user_of_another_pool(gpu_wait_reports):
+    assert list(gpu_wait_reports["default"].user_slot_counts) == ["ada"]
+    assert "waiting for gpu or an executor in pool='gpu'" in str(gpu_wait_reports["gpu"])
+
+
+@pytest.mark.xfail(reason="N850", strict=True, raises=AssertionError)
+def test_wait_for_a_gpu_names_its_holder(gpu_wait_reports):
+    assert "bob" in str(gpu_wait_reports["gpu"])

@@ -120,5 +120,6 @@ def test_tasks_with_a_resource_are_bound_by_it_and_wait_for_it():
     assert report.findings[:2] == [
         "The run took 10.00 s. The least possible is 10.00 s: "
         "20.00 s of work on 2 gpu of pool='gpu'.",
-        "9.00 s (90%) waiting for gpu in pool='gpu'; meanwhile, this run held 2.0 of 2 gpu.",
+        "9.00 s (90%) waiting for gpu or an executor in pool='gpu'; "
+        "meanwhile, this run held 2.0 of 2 gpu.",
     ]

@@ -69,8 +69,9 @@ def replay_task(
 
     with open_client(cluster_file) as client:
         run = client.get_run(run_id)
-        if task_index is None and (failures := run.list_failures(limit=1)):
-            task_index = failures[0].task_index
+        if task_index is None:  # A cancellation has no task, and precedes the allowed failures.
+            indices = [failure.task_index for failure in run.list_failures(limit=2)]
+            task_index = next((index for index in indices if index is not None), None)
         if task_index is None:
             raise click.BadParameter("is required, as no task has failed", param_hint="INDEX")
         try:

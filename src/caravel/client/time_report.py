@@ -125,7 +125,7 @@ def build_time_report(
     holders_text = _describe_slot_holders(report)
     if (unit := find_awaited_unit(tasks, path, info.pool)) != own_unit:
         descriptions["queue"] = (
-            f"waiting for {unit.resource_name or 'a slot'} in pool={unit.pool!r}"
+            f"waiting for {unit.resource_name or 'a slot'} or an executor in pool={unit.pool!r}"
         )
         held_count = demands[unit].compute_mean_count(wait_times)
         capacity_text = unit.format_count(demands[unit].capacity)

@@ -15,9 +15,14 @@ def get_uncommitted_slot_s(record: RunRecord) -> float:
     return clamp_time(record.uncommitted_slot_s, _MAX_SLOT_S)
 
 
-def _list_executions(record: RunRecord) -> tuple[list[Commit | None], list[int]]:
-    """Return by task index its commit, unless it was reused, and its slot count."""
-    cpu_counts = [template.cpu_count for template in record.plan.templates]
+def _list_executions(
+    record: RunRecord, pool: str | None = None
+) -> tuple[list[Commit | None], list[int]]:
+    """Return by task index its commit, unless it was reused, and its slots in `pool` or in any."""
+    cpu_counts = [
+        template.cpu_count if pool in (None, template.pool or record.header.pool) else 0
+        for template in record.plan.templates
+    ]
     template_indices = [
         *unpack_indices(record.plan.template_indices),
         *(task.template_index for expansion in record.expansions for task in expansion.tasks),
@@ -29,22 +34,24 @@ def _list_executions(record: RunRecord) -> tuple[list[Commit | None], list[int]]
 
 
 def count_held_slots(record: RunRecord, sorted_times: list[float]) -> float:
-    """Return the slots that the run's finished attempts held, added over `sorted_times`."""
+    """Return the slots of its pool that the run's finished attempts held, over `sorted_times`."""
 
     def count_times(start_time: float, end_time: float) -> int:
         return bisect_left(sorted_times, end_time) - bisect_left(sorted_times, start_time)
 
-    commits, cpu_counts = _list_executions(record)
+    commits, cpu_counts = _list_executions(record, record.header.pool)
     slot_count: float = sum(
         cpu_count * count_times(commit.started_at, commit.started_at + commit.duration_s)
         for commit, cpu_count in zip(commits, cpu_counts, strict=True)
         if commit
     )
     slot_s = get_uncommitted_slot_s(record)
-    for item in (*record.failed_attempts, *record.stopped_attempts):
+    attempts = *record.failed_attempts, *record.stopped_attempts
+    billed_counts = _list_executions(record)[1] if attempts else []
+    for item in attempts:
         cpu_count = cpu_counts[item.task_index]
         slot_count += cpu_count * count_times(item.started_at, item.started_at + item.duration_s)
-        slot_s -= cpu_count * item.duration_s
+        slot_s -= billed_counts[item.task_index] * item.duration_s
     if slot_s > _ROUNDING_ERROR_S:  # Of further attempts, the record has only the total.
         usage = compute_run_usage(record)
         if (span_s := usage.ended_at - usage.started_at) > 0:
