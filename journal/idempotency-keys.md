@@ -23,7 +23,7 @@ of additions). Only runs with a key pay it.
 - Dask's steps are hashed as an expression, because their order follows its keys.
 - Closures, defaults and partials count as literals, and a lambda's bytecode counts as its name.
 - Globals and environment variables do not count: a `uuid4()` at a module's top level or a rotated token would refuse
-  every repeat. So a program that changes only a global still gets its first run.
+  every repeat. Since 0.6.0 a repeat [compares them with the stored run](bugs/K30-key-omits-globals.md), and the error names the difference.
 
 ## Storage
 
