@@ -4,13 +4,13 @@ import functools
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from caravel.executor.context.activation import ActiveContext
 from caravel.executor.environment import Environment
 from caravel.executor.function_literals import FunctionLiterals, map_literals
 from caravel.executor.user_directories import select_temporary_directory
 from caravel.protocol.executor_messages import DataSource, FunctionCode, FunctionKey
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.context.activation import ActiveContext
 from caravel.serialization.modules.stored_environment import (
     EnvironmentSpec,
     StoredSetup,

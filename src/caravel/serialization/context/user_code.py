@@ -12,6 +12,8 @@ from caravel.serialization.modules.locations import is_local_path
 
 _CARAVEL_DIRECTORY = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
 _SCRIPTS_DIRECTORY = os.path.join(sys.prefix, "bin", "")
+# These wrap the functions that user code calls, so their frames are never the caller.
+_CONTEXT_PACKAGES = __package__, "caravel.executor.context"
 # These call a task's function, which can be `os.getenv` itself.
 TASK_CALLER_NAMES = frozenset(
     {"caravel.executor.process", "caravel.serialization.randomness.generators"}
@@ -39,14 +41,14 @@ def get_frame_package(frame: FrameType) -> str:
 
 
 def is_called_by_user(transparent_packages: frozenset[str]) -> bool:
-    """Whether the nearest caller outside this package and `transparent_packages` is user code."""
+    """Whether the nearest caller outside the context and `transparent_packages` is user code."""
     for frame in iterate_frames(sys._getframe(1)):
         module_name = frame.f_globals.get("__name__") or ""
         if module_name in TASK_CALLER_NAMES or is_user_file(frame.f_code.co_filename):
             return True
         if (
             module_name.partition(".")[0] not in transparent_packages
-            and module_name.rpartition(".")[0] != __package__
+            and module_name.rpartition(".")[0] not in _CONTEXT_PACKAGES
         ):
             return False
     return False
@@ -55,7 +57,7 @@ def is_called_by_user(transparent_packages: frozenset[str]) -> bool:
 def is_requested_by_user() -> bool:
     """Whether user code started the current call, not Caravel or the import of a library."""
     for frame in itertools.dropwhile(
-        lambda frame: frame.f_globals.get("__package__") == __package__,
+        lambda frame: frame.f_globals.get("__package__") in _CONTEXT_PACKAGES,
         iterate_frames(sys._getframe(1)),
     ):
         path = frame.f_code.co_filename

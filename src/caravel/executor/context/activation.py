@@ -7,14 +7,14 @@ import sys
 
 import msgspec
 
+from caravel.executor.context.search_path import SearchPath
+from caravel.executor.context.task_settings import TaskSettings
+from caravel.executor.context.working_directory import WorkingDirectory
 from caravel.serialization.context.library_options import OptionSnapshot, TaskOptions
 from caravel.serialization.context.option_table import OPTION_NAMES, get_option_access
 from caravel.serialization.context.record import ClientContext
-from caravel.serialization.context.search_path import SearchPath
-from caravel.serialization.context.task_settings import TaskSettings
 from caravel.serialization.context.task_variables import TaskVariables
 from caravel.serialization.context.time_zone import apply_time_zone
-from caravel.serialization.context.working_directory import WorkingDirectory
 
 _CapturedOptions = tuple[OptionSnapshot, tuple[tuple[str, bytes], ...]]
 

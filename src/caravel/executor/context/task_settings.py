@@ -7,10 +7,10 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
+from caravel.executor.context.working_directory import WorkingDirectory
 from caravel.serialization.context.library_options import TaskOptions
 from caravel.serialization.context.option_table import get_option_access
 from caravel.serialization.context.task_variables import TaskVariables, assign_variables
-from caravel.serialization.context.working_directory import WorkingDirectory
 from caravel.serialization.task_state.library_registries import process_settings
 
 SettingKey = tuple[Callable[[Any, Any], object], Any]
