@@ -1,12 +1,13 @@
 """Turning a final run into Python values or an exception. Unpickles, so runs off the event loop."""
 
 import contextlib
-import dataclasses
 import linecache
 import re
 import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any
+
+import msgspec
 
 from caravel.client.formatting import escape_control_characters
 from caravel.client.trust import UntrustedValueError, ValueLoader
@@ -35,8 +36,7 @@ _FRAME_WITHOUT_SOURCE = re.compile(r'^  File "(.+)", line (\d{1,9}), in .+\n(?! 
 _warning_registry: dict[Any, Any] = {}  # With it, the default filter shows each warning once.
 
 
-@dataclasses.dataclass(frozen=True, slots=True)
-class DownloadedResult:
+class DownloadedResult(msgspec.Struct, frozen=True):
     result: RunResult
     serialized_outputs: dict[int, bytes | memoryview]  # By task index.
     failures: list[RunFailure]  # The first few.
