@@ -60,11 +60,30 @@ old code were equal in the new code. The other 27 have addresses or random tenso
 | Features that were added meanwhile | +970 |
 | After | 23,002 |
 
-The goal was 22,000, and it is missed even without those features, by 32 lines. The adapters have 4,697 lines, so the whole package has grown.
+The goal was 22,000, and these steps missed it even without those features, by 32 lines. The adapters have 4,697 lines, so the whole package has grown.
 The wrong guess was that much else repeats. Outside the earlier picklers, a search for runs of five equal lines found only one function of five lines, and a search for unused names found none.
 A smaller core needs fewer mechanisms, which changes behavior.
 
-Thirteen parts, among them `pickling`, `task_state` and `arguments`, import each other, although their modules have no cycle. The import contract orders only `identity`, `restricted` and `release_0_4` above them.
+### Under 22,000 lines, by moves alone
+
+A second search found nothing to delete. Vulture reported only callbacks, stored fields and functions that are looked up by name. The longest repeat has ten lines, and is in the earlier picklers.
+The mechanism that the new refusals replaced, `finalization/deletion_guard.py`, must stay: unfinished runs and stored results of 0.5.0 use it.
+
+The import graph showed modules that no serializer imports and that serialize nothing. They moved to the package that they serve:
+
+| Modules | New package | Lines |
+|---|---|---|
+| The keys of calls, and their differences | `graph/identity/` | 561 |
+| The check of configuration calls, and the monitor of setup values | `graph/` | 537 |
+| The activation of a context, with the working directory and `sys.path` | `executor/context/` | 410 |
+
+`serialization/` now has 21,614 lines without adapters. **That meets the goal's number, but the product is no smaller.**
+`restricted/` and most of `arguments/` also serve only one side. They stayed, since they are picklers and unpicklers.
+
+**Mistake.** `user_code.py` skips the frames of its own package when it looks for a caller, and the wrappers of the working directory had left that package.
+`os.path.abspath` then gave a wrong path on a worker without the client's directory. A test of the context failed before the move was merged. That function now names both packages.
+
+Thirteen parts, among them `pickling`, `task_state` and `arguments`, import each other, although their modules have no cycle. The import contract orders only `pickle_digests`, `restricted` and `release_0_4` above them.
 
 ## Cost
 
@@ -81,10 +100,37 @@ The machine was shared, and equal runs differed by up to a factor of two. Old an
 | `serialization`, the sum of all dumps, ms | 5,159, 4,915, 4,404 | 5,082, 3,884, 4,687 |
 | `throughput`, the machine's CPU time for a task, µs | 453, 425, 319 | 402, 408, 401 |
 
-The list of paths was slower in all three runs, with fewer calls, and the cause was not found. A plain `bind` has two more calls, both from a change of the state comparison and none from adapters.
+The list of paths was slower in all three runs, with fewer calls; see [below](#the-list-of-paths-and-the-imports). A plain `bind` has two more calls, both from a change of the state comparison and none from adapters.
 
 `interface.py` takes 2.2 ms to import. With `msgspec.Struct` and unevaluated annotations it took 1.9 to 2.3 ms, so that was reverted.
 A generator-based context manager around the loads of `run_sequential` seemed to cost 20 µs for each task, and is now skipped without PyTorch.
+
+### The list of paths and the imports
+
+On the shared machine, one commit took 96 to 208 ms of CPU time for the same list of paths. So alternating runs cannot resolve a tenth. Two methods can:
+
+- Count instructions with `valgrind --tool=cachegrind --cache-sim=no`. For the list, take the difference of four builds and one, with a second thread.
+- Start the old and the new code at once on one core, so that both meet the same load, and compare their CPU times.
+
+| Against a6ee711a | Old | New | After the changes below |
+|---|---|---|---|
+| List of paths, million instructions | 536.7 | 537.2 | Unchanged code |
+| The same, ratio of CPU times: median and range of 14 pairs | | 1.036 (1.025-1.052) | |
+| Imports up to `caravel.connect`, million instructions | 599 | 632 | 604 |
+| The same, ratio of CPU times, 24 pairs | | | 1.023 (0.999-1.049) |
+
+**The list of paths** is 3.6% slower, not a quarter. Eight alternating runs of the benchmark itself gave medians of 150 and 163 ms. Its only new call for each `bind` is one level in `Comparison.is_current`.
+The rest may be cache misses; the VM has no hardware counters to tell. It was left as it is.
+A wrong guess was that one of the three serializations of the list is needless. The second finds that the list repeats, and the third that no other thread changed it meanwhile.
+
+**The imports** had no single cause: 24 more modules and 27 more classes, from adapters, subpackages and new features. These changes offset most of that:
+
+| Change | Million instructions |
+|---|---|
+| The garbage collector pauses during the imports | -9 |
+| Four dataclasses are structs, and two patterns for earlier releases' runs are compiled on demand. Not measured apart, and the moves above are included. | -19 |
+
+Importing `json` on demand gained nothing, since the client's results need it too.
 
 ## Checks at import
 
