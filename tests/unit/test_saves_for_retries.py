@@ -52,9 +52,10 @@ def test_eviction_of_the_last_unsaved_input_ends_the_run():
     assert not run.table.runs
 
 
-def save_input(run):
+def save_input(run, receipt_count=1):
     output = run.record.outputs[SAVED]
-    upload = TaskOutput(output.digest, output.size, None, 0.0, 0.0, [BlobReceipt(0, 0, 0)])
+    receipts = [BlobReceipt(0, 0, 0)] * receipt_count
+    upload = TaskOutput(output.digest, output.size, None, 0.0, 0.0, receipts)
     run.apply_command(FinishSave, "holder", SAVED, upload)
 
 
@@ -74,6 +75,16 @@ def test_saved_input_has_a_new_generation():
     run.apply_command(RestoreOutputs, "reader", [(SAVED, previous.generation)])
     [output] = run.context.outbox[0][1].outputs
     assert output.is_stored and output.generation > previous.generation
+
+
+def test_save_with_stale_receipts_is_requested_again():
+    run = commit_all_but_the_last_task()
+    save_input(run, receipt_count=0)  # The driver treats those as stale.
+    (worker_id, request), _command_result = run.context.outbox
+    assert (worker_id, [item.task_index for item in request.outputs]) == ("holder", [SAVED])
+    save_input(run)
+    assert run.record.outputs[SAVED].is_stored
+    assert SAVED not in run.record.unsaved_indices
 
 
 @pytest.mark.xfail(strict=True, reason="N801: a retry releases only unverified outputs")

@@ -57,15 +57,17 @@ def answer_outdated_commit(run: ActiveRun, command: CommitTask) -> CommandResult
 
 
 def finish_save(run: ActiveRun, command: FinishSave) -> None:
-    """Stale receipts end the save too."""
+    """After stale receipts, as from a replica that has restarted, the holder uploads again."""
     record, task_index, upload = run.record, command.task_index, command.output
     if task_index not in record.unsaved_indices or (output := record.outputs[task_index]) is None:
         return
     if upload and upload.digest == output.digest and not output.is_durable:
         # A reader that cannot fetch it from its holder accepts only a later generation.
         output = replace(output, generation=output.generation + 1)
-        if run.add_output_blob(output, upload):
-            record.outputs[task_index] = output
+        if not run.add_output_blob(output, upload):
+            run.taints.request_saves([task_index])
+            return
+        record.outputs[task_index] = output
     elif output.holder != command.worker_id:
         return  # The new holder has a request too.
     del record.unsaved_indices[task_index]
