@@ -150,6 +150,6 @@ def test_wait_does_not_name_a_user_of_another_pool(gpu_wait_reports):
     assert "waiting for gpu or an executor in pool='gpu'" in str(gpu_wait_reports["gpu"])
 
 
-@pytest.mark.xfail(reason="N850", strict=True, raises=AssertionError)
+@pytest.mark.xfail(reason="N802: a run has one pool", strict=True, raises=AssertionError)
 def test_wait_for_a_gpu_names_its_holder(gpu_wait_reports):
     assert "bob" in str(gpu_wait_reports["gpu"])
