@@ -7,6 +7,7 @@ import pytest
 
 from caravel.protocol.blob_messages import BlobMissing, Chunk
 from caravel.protocol.errors import BlobTransferError
+from caravel.store_client.blobs.read_monitor import ReadMonitor
 from caravel.worker.execution.blob_faults import (
     BlobFaultDetector,
     BlobFaultError,
@@ -22,6 +23,8 @@ def find_failure_name(answers, period, create_check):
         Mock(send_request=AsyncMock(side_effect=[answer]), read_slots=asyncio.Semaphore())
         for answer in answers
     ]
+    for link in links:
+        link.read_monitor = ReadMonitor(link)
     detector = BlobFaultDetector(Mock(list_links=lambda _: links), lambda _: period)
     try:
         asyncio.run(create_check(detector))
