@@ -6,7 +6,7 @@ from caravel.worker.scheduling.tasks import LocalRun
 
 
 def build_load(run, task_index):
-    spec = SimpleNamespace(task_index=task_index, inputs=[], read_inputs=None, expected_digest=None)
+    spec = SimpleNamespace(task_index=task_index, inputs=[], read_inputs=[], expected_digest=None)
     estimate = SimpleNamespace(output_size=10 * MIB, duration_s=0.5)
     return SimpleNamespace(
         run=run, spec=spec, estimate=estimate, is_pinned=False, missing_indices=None
