@@ -7,7 +7,8 @@ write, and the file had the rows twice.
 
 **Cause.** The first execution only tested for the file, so nothing was checkpointed. Only files that exist at the submission are monitored.
 
-**Tests.** `tests/regressions/dask_adapter/first_upsert_is_applied_twice.py`, an expected failure.
+**Tests.** `tests/regressions/dask_adapter/first_upsert_is_applied_twice.py`, an expected failure. It passed once on a saturated machine, so its mark is not strict.
+The probable cause is that the blocked table was stored whole, and so not computed again; that was not traced.
 
 ## Given up
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import struct
 from collections.abc import Iterator
@@ -21,7 +22,11 @@ IN_ISDIR = 0x4000_0000
 _EVENT_HEADER = struct.Struct("iIII")
 _READ_SIZE = 65536
 
-_libc = ctypes.CDLL(None, use_errno=True)
+
+@functools.cache
+def _load_libc() -> "ctypes.CDLL":
+    """Clients import this module on every platform."""
+    return ctypes.CDLL(None, use_errno=True)
 
 
 def _check_result(result: int, path: str | os.PathLike[str]) -> int:
@@ -37,11 +42,11 @@ def _check_result(result: int, path: str | os.PathLike[str]) -> int:
 
 def create_instance(path: str | os.PathLike[str]) -> int:
     """Return a descriptor that does not block. An error names `path`."""
-    return _check_result(_libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC), path)
+    return _check_result(_load_libc().inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC), path)
 
 
 def add_watch(descriptor: int, path: str | os.PathLike[str], mask: int) -> int:
-    return _check_result(_libc.inotify_add_watch(descriptor, os.fsencode(path), mask), path)
+    return _check_result(_load_libc().inotify_add_watch(descriptor, os.fsencode(path), mask), path)
 
 
 def read_events(descriptor: int) -> Iterator[tuple[int, int, str]]:

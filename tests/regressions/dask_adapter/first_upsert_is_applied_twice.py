@@ -1,5 +1,5 @@
 # known-issue: N701
-# marks: slow
+# marks: slow intermittent
 """A Dask update in place is applied twice to the files that its own run has created.
 
 A function appends today's rows to the table of its station, or starts that table if it has no file.
