@@ -26,6 +26,9 @@ from tests.simulation.workload import Behavior
 FAILURE_DIGEST = compute_digest(b"TaskFailure")
 FAILING_BEHAVIORS = Behavior.FAILING, Behavior.KILLS_WORKER
 POLL_INTERVAL_S = 0.3
+# With these, most runs end while faults are still injected, and so get a retry.
+RETRY_DELAY_S = 0.05
+MAX_SUBMISSION_TIME_S = 2
 
 _draw_tasks = workload._draw_tasks
 _add_output_blob = ActiveRun.add_output_blob
@@ -52,7 +55,8 @@ def _draw_failing_tasks(generator, *arguments):
 
 class FailureWorkload(workload.Workload):
     def _build_template(self, task, blob_id):
-        return replace(super()._build_template(task, blob_id), allows_failure=task.allows_failure)
+        template = super()._build_template(task, blob_id)
+        return replace(template, allows_failure=task.allows_failure, retry_delay_s=RETRY_DELAY_S)
 
     def build_retry(self, generator):
         """Return the workload of a retry, in which most failing functions are repaired."""
@@ -166,11 +170,14 @@ class RetryingClient(system_scenario.Client):
 
     def __init__(self, system):
         super().__init__(system)
-        self._wants_deletion = False
+        self._should_delete = False
+        self._process.call_later(
+            MAX_SUBMISSION_TIME_S * self._clock.random.random(), self._upload_code
+        )
         self._process.call_later(POLL_INTERVAL_S, self._poll_run)
 
     def _delete_run(self):
-        self._wants_deletion = True
+        self._should_delete = True
 
     def _poll_run(self):
         if self._clock.now > system_scenario.FAULT_DURATION_S - POLL_INTERVAL_S:
@@ -193,7 +200,7 @@ class RetryingClient(system_scenario.Client):
             self._process.call_later(POLL_INTERVAL_S, self._submit_retry, retry, operation)
             return
         self._system.counters["retries"] += 1
-        if self._wants_deletion:
+        if self._should_delete:
             super()._delete_run()
         self._workload, self._run_id = retry, retry.run_id
         self._poll_run()
