@@ -117,3 +117,28 @@ by 0.7 s, two of its cases failed before that change, and none after it. Its fou
 `test_output_of_a_task_is_the_result_of_its_graph[sequential]` exceeded the suite's 300 s once, at a load of over 100 on 32 cores. It takes 7 s alone, and 63 s
 after the collection of all tests. Most of that is the capture of state in its 1,100 nested binds; why that grows was not traced. Its limit is now 900 s.
 The cause was [found later](ci-duration.md#two-slow-tests-had-one-cause), and the limit is 300 s again.
+
+## Changes between a6ee711a and d669a779
+
+A model that had made none of these changes reviewed each one that removes or alters an assertion, a limit, a timing or a workload. It is the author of [feature-check.md](feature-check.md), whose own changes to the harness and to `_check_concurrency` nobody else has reviewed.
+
+| Change | Verdict |
+|---|---|
+| `_history.py` waits for the metric `store_snapshot_index` instead of a directory | Stricter: a later event, within the same 30 s. The removed `--040` was no test case. |
+| `conftest.py` also hides modules that were imported after the collection | As strict: no assertion changes, and a test sees less of the others |
+| `test_run_recovery.py` expects no worker error after a decline | As strict: it is still an exact comparison, of a change that the changelog has |
+| **`test_relay_faults.py` dropped its assertion on received bytes** | **Loosened, and restored.** It would have passed without any relay. It now takes the largest of 13 samples, since a restart resets a counter. The second sample already had three times the limit. |
+| `test_public_names.py` expects four modules instead of one | As strict: still an exact list |
+| `test_dask_stored_names.py` became `test_stored_names.py` | As strict for the stored name, with more members and a round trip. The size limit is 120 bytes instead of 100, and the test no longer asserts that `dask_adapter` is absent. Accepted. |
+| Five tests of `test_blob_object_storage.py` run without repeated requests | As strict: they count objects, and there were no repeats before. `test_stalled_request_is_repeated_and_leaks_nothing` and the bucket's campaign check leaks with repeats. |
+| The same file calls `discard_keys`, and has a size of 11 MiB | Stricter: reads still select among listed objects, and multipart uploads are covered |
+| Its test of an unreachable bucket mocks `put_object`, not the socket's error | Slightly weaker: it no longer covers the translation of that error. Not restored. |
+| `s3_proxy.py` keeps connections alive | As strict |
+| The simulator's `worker.py`, `data_plane.py` and `runner.py` | As strict: the same default rate and input checks, and late fetches now run |
+| The scenario `pools` omits `check_returned_needs`, and gives no task to a machine that declines it | No bug was hidden. With both removed, and a failure accepted once all *capable* machines have declined, 300 seeds passed, with 50 such failures and no refused graph. |
+| `tests/simulation/mix` has longer start delays and the client's time | A model's calibration, which makes its limits no easier |
+| `test_blob_pins.py` delivers more messages with stripes | The earlier seeds have `stripe_weight=0`, and so the earlier weights |
+| `test_striped_results.py` shares a fixture; `test_shared_contents.py`, `test_read_window.py`, `test_time_report.py` and others follow signatures | As strict |
+| `test_user_docs.py` also checks each stored member's module; expected failures of N92, N103, N444, N740, N741 and K30 became tests | Stricter |
+| `test_idempotency_keys.py` no longer reads `LAUNCH_ID` in its task. `test_random_numbers.py` holds a generator in a later run instead of an earlier one. | Both accept less than before as a correct program. Both are upgrade steps in the changelog. |
+| The known issue N701 is marked `intermittent` | Its script may now pass unnoticed. It guards no fixed bug. |
