@@ -132,7 +132,7 @@ A model that had made none of these changes reviewed each one that removes or al
 | `test_dask_stored_names.py` became `test_stored_names.py` | As strict for the stored name, with more members and a round trip. The size limit is 120 bytes instead of 100, and the test no longer asserts that `dask_adapter` is absent. Accepted. |
 | Five tests of `test_blob_object_storage.py` run without repeated requests | As strict: they count objects, and there were no repeats before. `test_stalled_request_is_repeated_and_leaks_nothing` and the bucket's campaign check leaks with repeats. |
 | The same file calls `discard_keys`, and has a size of 11 MiB | Stricter: reads still select among listed objects, and multipart uploads are covered |
-| Its test of an unreachable bucket mocks `put_object`, not the socket's error | Slightly weaker: it no longer covers the translation of that error. Not restored. |
+| Its test of an unreachable bucket mocks `put_object`, not the socket's error | **Loosened, and restored:** `test_refused_connection_is_a_transfer_error` covers the translation of that error. |
 | `s3_proxy.py` keeps connections alive | As strict |
 | The simulator's `worker.py`, `data_plane.py` and `runner.py` | As strict: the same default rate and input checks, and late fetches now run |
 | The scenario `pools` omits `check_returned_needs`, and gives no task to a machine that declines it | No bug was hidden. With both removed, and a failure accepted once all *capable* machines have declined, 300 seeds passed, with 50 such failures and no refused graph. |

@@ -1,10 +1,12 @@
 """The number of requests to a bucket, and what a stalled or refused one costs."""
 
 import asyncio
+import socket
 import threading
 
 import pytest
 
+from caravel.protocol.blob_messages import ObjectUrls
 from caravel.protocol.limits import MIB
 from caravel.store.blobs import deletion_order
 from caravel.store.blobs.object_writer import ObjectWriter
@@ -155,3 +157,13 @@ async def test_worker_without_a_route_is_diverted_until_it_has_one(tmp_path, s3_
         while uploader.diverted_until:
             await asyncio.sleep(0.2)
             await shard.save_blobs(dict([generate_blob(300_000)]))
+
+
+@run_in_event_loop
+async def test_refused_connection_is_a_transfer_error():
+    blob_id, data = generate_blob(100)
+    with socket.socket() as server:
+        server.bind(("127.0.0.1", 0))  # It does not listen.
+        url = f"http://127.0.0.1:{server.getsockname()[1]}/key"
+        with pytest.raises(direct_upload.BlobTransferError, match="cannot upload"):
+            await direct_upload.put_object(ObjectUrls(url, url), blob_id, memoryview(data))
