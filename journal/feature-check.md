@@ -38,6 +38,7 @@ All ran on three cores of a machine with a load average of 20 to 60. Saves are r
 | b36532e0 | 2203 | Bucket, 2 shards | 40 | 67 | 5 | 0 | 314 | 34 | 15 | 0 | 0 | 35 | **274 keys remained** |
 | Before ae49baa8 | 2203 | The same, with the operator's step | 40 | 47 | 5 | 0 | 115 | 29 | 10 | 1 | 0 | 35 | 0 |
 | ae49baa8 | 2204 | 3 shards, partitions, real thresholds, workers of 96 MB | 40 | 68 | 3 | 61 | 530 | 13 | 22 | 22 | 6 | 38 | 0 |
+| 680da928 | 2202 | 3 shards, partitions | 70 | 166 | 6 | 201 | 1,988 | 43 | 29 | 32 | 5 | 79 | 0 |
 
 - The 274 keys were no leak. A fault had restored a replica's directory, which stops deletions until an operator removes the object `conflict`, and the replicas logged so. The harness now takes that step before it lists the keys.
 - The very first campaign had five runs over the time bound, and an invalid Dask program. Its task imported a package by a computed name, so each bind captured the whole harness, for up to 18 s. Both were errors of the load.
@@ -45,7 +46,7 @@ All ran on three cores of a machine with a load average of 20 to 60. Saves are r
 - The campaigns delayed only a few final failures each. So a script ran 24 failures beside a paused worker, and during the delay killed or paused the leader or the reporter, or cancelled the run.
   Each run failed with its exception. The function ran twice only when its worker was killed.
 - Another script compared 82 keys of 21 containers with Python's own indexing: negative, boolean and NumPy keys, duplicate columns, a `MultiIndex`, xarray. None differed.
-- Simulator: 300 seeds from 70,000 of each of ten scenarios, and 1,700 further runs of `failures`. About a third of its seeds have a retry. Two seeds failed: see below.
+- Simulator: 300 seeds from 70,000 of each of ten scenarios, and 1,940 further runs of `failures`. About a third of its seeds have a retry. Two seeds failed: see below.
 - Not checked: a bucket with partitions or a restored backup, open multipart uploads, the exclusive use of a GPU, a slow or failing package index, trickling links, and separate machines.
 
 ## Findings
