@@ -57,6 +57,6 @@ No campaign found a bug. Both hangs were in the saves for a retry.
    ignored the answer to its report, and repeated the report every 2 s without end. A save now raises the generation.
 2. **A run waited for a save that nobody could end** (from reading; 1,200 seeds missed it). A survey removes the holder of an evicted output. The old holder's answer was then ignored, and no worker got the request again.
    The eviction now ends the save. It was reproduced on the state machine, not on a cluster.
-3. Listed: [N800](bugs/N800-saved-input-counts-as-checkpoint.md), [N801](bugs/N801-retry-keeps-saved-inputs.md) and [N802](bugs/N802-two-waits-for-a-worker-that-has-exited.md).
+3. Listed: [N800](bugs/N800-saved-input-counts-as-checkpoint.md), [N801](bugs/N801-retry-keeps-saved-inputs.md) and [N803](bugs/N803-two-waits-for-a-worker-that-has-exited.md).
 
 One wrong guess: that a replica could discard its upload as the duplicate of an object that a cancelled request then deletes. Only multipart uploads have equal ETags, and only single requests are deleted.

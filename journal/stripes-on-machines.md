@@ -99,3 +99,19 @@ Executors are 0.02 to 0.03 s of the critical path, so the wait of 1.2 to 2.4 s i
 2. **The store's links in a burst.** Each result crosses them three times, and once more when it is read. Delaying the third copy while a shard has a backlog needs space reserved for it, which is why 3 s [failed](results-across-shards.md).
    A bucket moves the bytes off those links, and has not run on machines.
 3. **One link for a wide join,** which sets p99 at full size. The limit's own p99 is 2.34 there.
+
+## What the changes cost elsewhere
+
+a6ee711a and d669a779 alternately, on a 32-core VM that ran nothing else: 100 workers on loopback, with `--rate 1500 --scale 0.01 --duration 25 --seed 8207`. That is only 35 runs at 78% load.
+
+| | Before | After |
+|---|---|---|
+| Slowdown, p50 | 1.51 (the VM's first run); 1.19; 1.17 | 1.25; 1.25; 1.25 |
+| Slowdown, maximum | 2.28; 2.15; 2.14 | 2.18; 2.24; 2.14 |
+| CPU time per task, ms | 10.0; 7.6; 7.3 | 8.1; 7.9; 7.9 |
+
+So with small payloads the median may be 0.07 worse, and a task costs 4 to 8% more CPU time. The cause was not found. I suspected the two new placement rules, but the simulator gives
+1.30 at p50 over 598 runs with both, without whole shared inputs, and without the rule for merges.
+
+On the same VM, three times each: the exchange of 1 GB took 0.8 to 1.3 times its limit with `node[key]` and with a rechunk, at 200 x 200 and 500 x 500 pieces.
+An in-memory array of 381 MiB took 1.7 to 2.0 times its limit, and a rolling window 3.0 to 3.6 times the CPU time of Dask's threads.

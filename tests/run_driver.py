@@ -12,7 +12,7 @@ from caravel.protocol.identifiers import (
 )
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.protocol.recovery_messages import compute_fingerprint
-from caravel.protocol.tasks import BlobReceipt, TaskFailure, TaskOutput
+from caravel.protocol.tasks import AttemptFailure, BlobReceipt, TaskOutput
 from caravel.protocol.worker_messages import (
     AdoptOutputs,
     ClaimTasks,
@@ -155,7 +155,7 @@ class RunDriver(TableDriver):
     def fail_attempt(self, worker_id, task_index, kind, type_name="OSError"):
         epoch, failure = (
             self.claim_task(worker_id, task_index).epoch,
-            TaskFailure(kind, type_name, ""),
+            AttemptFailure(kind, type_name, ""),
         )
         self.apply_command(FailAttempt, worker_id, task_index, epoch, failure)
 

@@ -4,7 +4,7 @@ import itertools
 
 from caravel.protocol.identifiers import build_output_blob_id
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE
-from caravel.protocol.tasks import TaskFailure, TaskOutput
+from caravel.protocol.tasks import AttemptFailure, TaskOutput
 from tests.simulation.data_plane import LINK_RATE
 from tests.simulation.store import upload_blob
 from tests.simulation.workload import RETRY_COUNT, Behavior
@@ -82,7 +82,7 @@ class SimulatedRunner:
             return
         task = self._system.workloads[spec.run_id].get_task(spec.task_index, spec.arguments)
         if self._worker.node in task.declining_nodes:
-            failure = TaskFailure("declined", "ImportError", "injected")
+            failure = AttemptFailure("declined", "ImportError", "injected")
             self._worker.process.call_later(0, self.events.handle_task_failure, spec, failure)
             return
         self._record_execution(spec)
@@ -133,7 +133,7 @@ class SimulatedRunner:
         ):
             task.failure_count += 1
             self.events.handle_task_failure(
-                spec, TaskFailure("exception", "ValueError", "injected")
+                spec, AttemptFailure("exception", "ValueError", "injected")
             )
             return
         if task.behavior is Behavior.RETURNS_GRAPH:

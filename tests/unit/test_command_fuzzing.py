@@ -19,7 +19,7 @@ from caravel.protocol.plan import ReturnedGraph
 from caravel.protocol.plan_validation import validate_plan
 from caravel.protocol.reuse_matching import compute_signature
 from caravel.protocol.run_data_messages import ImportedOutput, RunImports
-from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskFailure, TaskOutput
+from caravel.protocol.tasks import AttemptFailure, BlobReceipt, OutputReference, TaskOutput
 from caravel.protocol.usage_messages import ListUsage
 from caravel.protocol.worker_messages import (
     ClaimTasks,
@@ -223,7 +223,7 @@ def finish_task(shard, generator, run):
         return
     epoch, choice = record.epochs[task_index], generator.random()
     if choice < 0.15:
-        failure = mutate_message(generator, TaskFailure("exception", "OSError", "message"))
+        failure = mutate_message(generator, AttemptFailure("exception", "OSError", "message"))
         command = FailAttempt(*header, task_index, epoch, failure)
     elif choice < 0.25:
         outputs = [(x.task_index, x.generation) for x in run.build_spec(task_index).inputs]
@@ -349,7 +349,7 @@ def test_oversized_failure_fits_in_a_log_entry(tmp_path):
             shard.execute_operation(AddRun(header, build_plan([[]]), 0, RECEIPTS, None))
             sender = WORKER_IDS[0], 0, header.run_id
             shard.send_message(WORKER_IDS[0], ClaimTasks(*sender, [(0, 0)]))
-            failure = TaskFailure("serialization", "Error", "x" * MAX_RAFT_PAYLOAD_SIZE)
+            failure = AttemptFailure("serialization", "Error", "x" * MAX_RAFT_PAYLOAD_SIZE)
             epoch = shard.leader.table.runs[header.run_id].record.epochs[0]
             shard.send_message(WORKER_IDS[0], FailAttempt(*sender, 0, epoch, failure))
             return await shard.follower.history.list_runs(ListRuns(10))

@@ -11,7 +11,7 @@ from caravel.protocol.identifiers import generate_retry_run_id, generate_run_id
 from caravel.protocol.placement import list_task_epochs
 from caravel.protocol.plan import pack_indices
 from caravel.protocol.plan_validation import validate_plan
-from caravel.protocol.tasks import BlobReceipt, TaskFailure, TaskOutput
+from caravel.protocol.tasks import AttemptFailure, BlobReceipt, TaskOutput
 from caravel.protocol.worker_messages import (
     ClaimTasks,
     CommitTask,
@@ -127,7 +127,7 @@ def test_only_one_claim_of_a_handle_wins():
 def test_repeated_failure_spends_one_retry():
     run = DiamondRun(retries=1)
     [spec] = run.apply_command(ClaimTasks, "w1", run.list_unowned_handles()).specs
-    failure = TaskFailure("exception", "OSError", "")
+    failure = AttemptFailure("exception", "OSError", "")
     run.apply_command(FailAttempt, "w1", ROOT, spec.epoch, failure)
     [retry_spec] = run.apply_command(ClaimTasks, "w1", [(ROOT, spec.epoch + 1)]).specs
     run.apply_command(FailAttempt, "w1", ROOT, spec.epoch, failure)

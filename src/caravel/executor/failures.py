@@ -5,7 +5,7 @@ import traceback
 
 from caravel.protocol.errors import SerializationError, SharedGeneratorError
 from caravel.protocol.limits import MAX_ERROR_SIZE
-from caravel.protocol.tasks import FailureKind, TaskFailure
+from caravel.protocol.tasks import AttemptFailure, FailureKind
 from caravel.serialization.context.user_code import TASK_CALLER_NAMES
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
 from caravel.serialization.pickling.exceptions import make_portable
@@ -32,7 +32,7 @@ def select_failure_kind(error: BaseException, message_prefix: str) -> FailureKin
     return "exception" if is_retryable else "serialization"
 
 
-def build_failure(kind: FailureKind, error: BaseException, message_prefix: str) -> TaskFailure:
+def build_failure(kind: FailureKind, error: BaseException, message_prefix: str) -> AttemptFailure:
     try:
         message = message_prefix + str(error)
     except BaseException:
@@ -51,7 +51,7 @@ def build_failure(kind: FailureKind, error: BaseException, message_prefix: str) 
         lines = traceback.format_exception(type(error), error, frames)
     except BaseException:
         lines = traceback.format_tb(frames)
-    return TaskFailure(
+    return AttemptFailure(
         kind,
         _truncate_text(type(error).__name__, _MAX_TYPE_NAME_SIZE),
         _truncate_text(message, _MAX_MESSAGE_SIZE),
@@ -79,7 +79,7 @@ def _describe_unsent_global(error: BaseException) -> str:
     )
 
 
-def set_arguments_text(failure: TaskFailure, text: str) -> None:
+def set_arguments_text(failure: AttemptFailure, text: str) -> None:
     failure.arguments_text = _truncate_text(text, _MAX_MESSAGE_SIZE)
 
 

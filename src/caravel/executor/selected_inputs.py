@@ -8,7 +8,7 @@ from caravel.executor.inputs import InputReader
 from caravel.protocol.executor_messages import DataSource, ExecuteTask
 from caravel.protocol.item_selections import WHOLE, Selections
 from caravel.protocol.output_parts import find_part, list_bundle_parts
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.tasks import AttemptFailure
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.parts.loading import ItemLoader
 from caravel.serialization.values import compute_segments_digest, deserialize_value, serialize_value
@@ -74,7 +74,7 @@ class TaskSelections:
         return find_part(output, self._selections.key_ids[index])
 
 
-def build_item_failure(error: BaseException, key: object) -> TaskFailure:
+def build_item_failure(error: BaseException, key: object) -> AttemptFailure:
     """Describe the error as that of a task for `node[key]`."""
     failure = build_failure(select_failure_kind(error, ""), error, "")
     failure.is_of_item = True

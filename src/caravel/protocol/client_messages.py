@@ -21,7 +21,7 @@ from caravel.protocol.run_data_messages import (
 from caravel.protocol.shard_map import ShardMap, ShardVersion
 from caravel.protocol.speeds import WorkerSpeed
 from caravel.protocol.structs import Message, Record
-from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskFailure
+from caravel.protocol.tasks import AttemptFailure, BlobReceipt, OutputReference
 from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, RunUsage
 
 CLIENT_CHANNEL = "client"
@@ -55,7 +55,7 @@ class RunFailure(Record):
     task_index: int | None  # None for a cancelled run.
     task_name: str | None
     attempt_count: int
-    failure: TaskFailure
+    failure: AttemptFailure
     # The ancestors with literal arguments, nearest first. Only `Run.list_failures` sets them.
     upstream_calls: list[TaskCall] = []
     is_allowed: bool = False  # The task has `allow_failure`, so its run went on.

@@ -8,7 +8,7 @@ from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.output_forms import CommittedForm, ItemReaders, Remainder
 from caravel.protocol.output_parts import PartSummary
 from caravel.protocol.structs import Message, Record
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.tasks import AttemptFailure
 
 FRAME_HEADER_SIZE = 4
 _MAX_FRAMED_INPUT_SIZE = 512
@@ -131,7 +131,7 @@ class AllocateOutput(Message):
 
 
 class TaskFailed(Message):
-    failure: TaskFailure
+    failure: AttemptFailure
     should_retire: bool = False
 
 

@@ -206,7 +206,7 @@ DISK_HUNG_TYPE_NAME = "DiskHung"
 WORKER_LOST_TYPE_NAME = "WorkerLost"
 
 
-class TaskFailure(Record):
+class AttemptFailure(Record):
     """`exception` and `timeout` spend a retry. `crash` and `worker_fault` share their own bound.
 
     `declined` fails a run only once every worker has declined. The other kinds are final.

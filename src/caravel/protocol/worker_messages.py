@@ -14,9 +14,9 @@ from caravel.protocol.shard_map import ShardMap
 from caravel.protocol.speeds import ProbeLink, SpeedReport, SpeedVerdict
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import (
+    AttemptFailure,
     BlobReceipt,
     OutputReference,
-    TaskFailure,
     TaskOutput,
     TaskSpec,
 )
@@ -54,7 +54,7 @@ class ClaimTasks(TaskCommand):
 class FailAttempt(TaskCommand):
     task_index: int
     epoch: int
-    failure: TaskFailure
+    failure: AttemptFailure
     running_attempts: list[Attempt] = []  # Of other tasks. The leader sets it if the run may end.
 
 

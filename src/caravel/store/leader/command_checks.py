@@ -12,7 +12,7 @@ from caravel.protocol.output_forms import (
     Remainder,
 )
 from caravel.protocol.ranges import MAX_OUTPUT_SIZE
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.tasks import AttemptFailure
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.store.commands import ClientOperation
 
@@ -54,7 +54,7 @@ def check_commit(command: CommitTask) -> CommitTask | FailAttempt:
         f"the executor reported an invalid output, with digest_size={len(output.digest)} and "
         f"size={output.size} of at most {MAX_OUTPUT_SIZE}"
     )
-    failure = TaskFailure("serialization", SerializationError.__name__, message)
+    failure = AttemptFailure("serialization", SerializationError.__name__, message)
     task_index, epoch = command.task_index, command.epoch or 0
     return FailAttempt(
         command.worker_id, command.request_id, command.run_id, task_index, epoch, failure
@@ -65,7 +65,7 @@ def _is_valid_remainder(remainder: Remainder) -> bool:
     return len(remainder.data) <= MAX_REMAINDER_SIZE and len(remainder.base_digest) <= DIGEST_SIZE
 
 
-def limit_failure_size(failure: TaskFailure) -> None:
+def limit_failure_size(failure: AttemptFailure) -> None:
     """An executor sends less, unless user code has changed it."""
     max_size = limits.MAX_ERROR_SIZE
     failure.type_name, failure.message = failure.type_name[:max_size], failure.message[:max_size]

@@ -15,7 +15,7 @@ from caravel.protocol.placement import Load, TaskHandle
 from caravel.protocol.plan import Plan
 from caravel.protocol.recovery_messages import StoredOutputs
 from caravel.protocol.speeds import SpeedReport
-from caravel.protocol.tasks import TaskFailure, TaskSpec
+from caravel.protocol.tasks import AttemptFailure, TaskSpec
 from caravel.protocol.worker_messages import (
     CollectInputs,
     CommandResult,
@@ -234,7 +234,7 @@ class WorkerGateway:
         spec = message.specs.pop()
         if not message.specs:  # Otherwise a heartbeat finds the task, and it is sent alone.
             text = f"the task has too many inputs and literals ({error}); combine them in stages"
-            failure = TaskFailure("serialization", GraphTooLargeError.__name__, text)
+            failure = AttemptFailure("serialization", GraphTooLargeError.__name__, text)
             worker_id = session.registration.worker_id
             self._batcher.add_command(
                 FailAttempt(worker_id, -1, spec.run_id, spec.task_index, spec.epoch, failure)

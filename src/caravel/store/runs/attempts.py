@@ -7,7 +7,7 @@ from caravel.protocol.tasks import (
     DISK_HUNG_TYPE_NAME,
     STORE_UNREACHABLE_TYPE_NAME,
     WORKER_LOST_TYPE_NAME,
-    TaskFailure,
+    AttemptFailure,
 )
 from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
@@ -154,7 +154,7 @@ def abandon_declined_task(run: ActiveRun, task_index: int, epoch: int) -> None:
         abandon_task(run, task_index, decline.first_failure)
 
 
-def abandon_task(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
+def abandon_task(run: ActiveRun, task_index: int, failure: AttemptFailure) -> None:
     if (output := run.record.outputs[task_index]) is not None:
         abandon_restore(run, output, failure)
     elif run.get_template(task_index).allows_failure and _is_caused_by_task(failure):
@@ -163,7 +163,7 @@ def abandon_task(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
         run.fail_task(task_index, failure)
 
 
-def _is_caused_by_task(failure: TaskFailure) -> bool:
+def _is_caused_by_task(failure: AttemptFailure) -> bool:
     """A fault of the cluster or an unserializable function would fail every task alike."""
     if failure.is_of_item:  # The option of its reader does not cover `node[key]`.
         return False
@@ -175,7 +175,7 @@ def _is_caused_by_task(failure: TaskFailure) -> bool:
     return is_worker_lost or failure.kind in ("exception", "timeout", "crash")
 
 
-def _allow_failure(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
+def _allow_failure(run: ActiveRun, task_index: int, failure: AttemptFailure) -> None:
     """Have a worker commit the failure as the task's output, and so place its successors."""
     if (faults := run.get_fault_counts(task_index)).allowed_failure is None:
         failure = run.record_failure(task_index, failure, is_allowed=True)

@@ -7,7 +7,7 @@ from caravel.protocol.errors import GraphTooLargeError, InvalidArgumentError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate, unpack_indices
 from caravel.protocol.task_graph import AddedTask, Expansion, TaskGraph
-from caravel.protocol.tasks import OutputReference, TaskFailure
+from caravel.protocol.tasks import AttemptFailure, OutputReference
 from caravel.protocol.worker_messages import CommandResult, CommitTask
 from caravel.store.runs.attempts import abandon_task
 from caravel.store.runs.reuse import reuse_returned_tasks
@@ -90,14 +90,14 @@ def add_expansion(run: ActiveRun, expansion: Expansion) -> range:
     return range(len(outputs) - task_count, len(outputs))
 
 
-def _check_needs(graph: ReturnedGraph) -> TaskFailure | None:
+def _check_needs(graph: ReturnedGraph) -> AttemptFailure | None:
     if graph.unmet_need is None:
         return None
     message = f"in the graph that this task returned, {graph.unmet_need}"
-    return TaskFailure("serialization", InvalidArgumentError.__name__, message)
+    return AttemptFailure("serialization", InvalidArgumentError.__name__, message)
 
 
-def _reserve_size(run: ActiveRun, graph: ReturnedGraph) -> TaskFailure | None:
+def _reserve_size(run: ActiveRun, graph: ReturnedGraph) -> AttemptFailure | None:
     """Add `graph` to the size of the run, or return the failure if that exceeds a limit."""
     record, rules, plan = run.record, run.context.rules, graph.plan
     if not record.expansions:
@@ -114,7 +114,7 @@ def _reserve_size(run: ActiveRun, graph: ReturnedGraph) -> TaskFailure | None:
                 f"with the graph that this task returned, the run has {name}={value}, which "
                 f"exceeds max_{name}={limit}; end the loop sooner, or split it into several runs"
             )
-            return TaskFailure("serialization", GraphTooLargeError.__name__, message)
+            return AttemptFailure("serialization", GraphTooLargeError.__name__, message)
     record.edge_count += edge_count
     record.plan_size += plan_size
     run.context.run_growths.append((run.run_id, task_count - len(record.outputs), plan_size))

@@ -11,7 +11,7 @@ from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.run_data_messages import ReuseTable
 from caravel.protocol.structs import Record
 from caravel.protocol.task_graph import Expansion
-from caravel.protocol.tasks import OutputReference, TaskFailure
+from caravel.protocol.tasks import AttemptFailure, OutputReference
 from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.versions import remove_format_version
 from caravel.store.runs.remainders import RemainderTable
@@ -100,7 +100,7 @@ class FaultCounts(Record):
 class Decline(Record):
     """The workers that cannot run the tasks of one template."""
 
-    first_failure: TaskFailure
+    first_failure: AttemptFailure
     worker_ids: dict[WorkerId, None]  # Unlike a set, this has the same order on every replica.
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.tasks import WORKER_LOST_TYPE_NAME, OutputReference, TaskFailure, TaskSpec
+from caravel.protocol.tasks import WORKER_LOST_TYPE_NAME, AttemptFailure, OutputReference, TaskSpec
 from caravel.protocol.worker_messages import HoldersSuspected
 from caravel.store.runs.attempts import abandon_task
 from caravel.store.runs.holders import has_holder_exited
@@ -78,7 +78,7 @@ def _release_task(
             f"{faults.loss_count} workers were lost while they held the task, "
             f"{faults.isolated_loss_count} of them while it ran alone"
         )
-        abandon_task(run, task_index, TaskFailure("worker_loss", WORKER_LOST_TYPE_NAME, message))
+        abandon_task(run, task_index, AttemptFailure("worker_loss", WORKER_LOST_TYPE_NAME, message))
 
 
 def announce_suspected_holders(

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from caravel.protocol.identifiers import WorkerId, get_cpu_type
-from caravel.protocol.tasks import OutputReference, TaskFailure
+from caravel.protocol.tasks import AttemptFailure, OutputReference
 from caravel.protocol.worker_messages import AdoptOutputs, CommitTask, OutputsMoved, RestoreOutputs
 from caravel.store.runs.holders import (
     find_untried_reader,
@@ -169,7 +169,7 @@ def commit_restore(
             "may have read it, and recomputing it gave different bytes; retry the run, which sets "
             "checkpoint=True for this function, or make the function deterministic"
         )
-        failure = TaskFailure("digest_mismatch", "DigestMismatch", message)
+        failure = AttemptFailure("digest_mismatch", "DigestMismatch", message)
         abandon_restore(run, output, failure, command.mismatch_timeout_s)
     return []
 
@@ -215,7 +215,7 @@ def cancel_unneeded_restores(run: ActiveRun) -> None:
 
 
 def abandon_restore(
-    run: ActiveRun, failed_output: OutputReference, failure: TaskFailure, timeout_s: int = 0
+    run: ActiveRun, failed_output: OutputReference, failure: AttemptFailure, timeout_s: int = 0
 ) -> None:
     """Fail the run if a task waits for the output, and its holder has had its time to return."""
     outputs, max_count = _list_dependent_restores(run, failed_output), 1
@@ -251,7 +251,7 @@ def _fail_waiting_tasks(
     run: ActiveRun,
     failed_output: OutputReference,
     outputs: list[OutputReference],
-    failure: TaskFailure,
+    failure: AttemptFailure,
 ) -> None:
     """Fail only the uncommitted tasks that wait for `outputs`, so that other branches finish."""
     record, failed_index = run.record, failed_output.task_index
@@ -265,7 +265,7 @@ def _fail_waiting_tasks(
         for task_index in _list_waiting_tasks(run, output):
             if record.outputs[task_index] is None:
                 run.release_inputs(task_index)
-                run.fail_task(task_index, TaskFailure("worker_loss", "InputLost", message))
+                run.fail_task(task_index, AttemptFailure("worker_loss", "InputLost", message))
 
 
 def _end_restore(run: ActiveRun, output: OutputReference, owner: WorkerId | None) -> list[int]:

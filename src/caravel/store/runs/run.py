@@ -13,7 +13,7 @@ from caravel.protocol.output_forms import Remainder
 from caravel.protocol.plan import TaskTemplate, list_seed_streams
 from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.task_graph import TaskGraph
-from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
+from caravel.protocol.tasks import AttemptFailure, OutputReference, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, OutputsConsumed
 from caravel.store.runs.concurrency import ConcurrencyLimiter
 from caravel.store.runs.context import ApplyContext
@@ -373,7 +373,7 @@ class ActiveRun:
     def _measure_text(self, text: str) -> int:
         return len(text.encode() if self.context.rules.version >= 4 else text)
 
-    def fail_task(self, task_index: int, failure: TaskFailure) -> None:
+    def fail_task(self, task_index: int, failure: AttemptFailure) -> None:
         """Fail the run: now or, with `finish_branches`, once no other task can run."""
         record = self.record
         self.ownership.unassign_task(task_index)
@@ -386,8 +386,8 @@ class ActiveRun:
             self.finish(RunStatus.FAILED)
 
     def record_failure(
-        self, task_index: int, failure: TaskFailure, is_allowed: bool = False
-    ) -> TaskFailure:
+        self, task_index: int, failure: AttemptFailure, is_allowed: bool = False
+    ) -> AttemptFailure:
         """Return `failure` as it is kept: shortened if the run has many."""
         record, rules, faults = self.record, self.context.rules, self.get_fault_counts(task_index)
         attempt_count = faults.failure_count + faults.crash_count + faults.isolated_loss_count

@@ -9,7 +9,7 @@ from caravel.protocol.placement import TaskHandle
 from caravel.protocol.plan import Plan
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.structs import Record
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.tasks import AttemptFailure
 from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.worker_messages import (
     AnyTaskCommand,
@@ -184,7 +184,7 @@ class RunTable:
             for log in logs:
                 if log.task_index in run.record.assignments:  # Else its commit had the log.
                     run.append_log(log.task_index, log.text)
-            failure = TaskFailure("cancelled", "Cancelled", f"cancelled by user={user!r}")
+            failure = AttemptFailure("cancelled", "Cancelled", f"cancelled by user={user!r}")
             run.record.failure = RunFailure(None, None, 0, failure)
             run.finish(RunStatus.FAILED)
             self._finish_command(run)

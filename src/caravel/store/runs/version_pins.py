@@ -8,12 +8,12 @@ from caravel.protocol.package_versions import (
     parse_package_versions,
     satisfies_version,
 )
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.tasks import AttemptFailure
 from caravel.protocol.worker_messages import CommitTask
 from caravel.store.runs.run import ActiveRun
 
 
-def pin_package_versions(run: ActiveRun, command: CommitTask) -> TaskFailure | None:
+def pin_package_versions(run: ActiveRun, command: CommitTask) -> AttemptFailure | None:
     """Return a decline if an earlier commit has pinned other versions than those of `command`."""
     template = run.get_template(command.task_index)
     run_versions = parse_package_versions(template.package_versions)
@@ -24,7 +24,7 @@ def pin_package_versions(run: ActiveRun, command: CommitTask) -> TaskFailure | N
                 f"the run uses {name} {run_versions[name]}, but worker_id={command.worker_id} has "
                 f"{version=}; install one version on all workers, then retry the run"
             )
-            return TaskFailure("declined", IncompatibleVersionError.__name__, message)
+            return AttemptFailure("declined", IncompatibleVersionError.__name__, message)
     if (versions := {**run_versions, **used_versions}) != run_versions:
         text = format_package_versions(versions)
         run.templates[:] = [

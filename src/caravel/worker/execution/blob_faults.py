@@ -10,7 +10,7 @@ from caravel.protocol.blob_stripes import split_blob_id
 from caravel.protocol.errors import BlobMissingError, CaravelError
 from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
 from caravel.protocol.limits import MAX_EXCLUDED_WORKER_COUNT
-from caravel.protocol.tasks import STORE_UNREACHABLE_TYPE_NAME, TaskFailure, TaskSpec
+from caravel.protocol.tasks import STORE_UNREACHABLE_TYPE_NAME, AttemptFailure, TaskSpec
 from caravel.store_client.blobs.client import BlobClient
 from caravel.store_client.blobs.download import ReplicaDownload
 from caravel.store_client.blobs.link import BlobLink
@@ -19,7 +19,7 @@ PROBE_TIMEOUT_S = 5.0
 
 
 class BlobFaultError(Exception):
-    def __init__(self, failure: TaskFailure) -> None:
+    def __init__(self, failure: AttemptFailure) -> None:
         self.failure = failure
 
 
@@ -68,7 +68,7 @@ class BlobFaultDetector:
                 f"no replica has blob_id={blob_id.hex()}, which the task needs; restore it from a "
                 "backup and retry the run, or submit the run again"
             )
-            raise BlobFaultError(TaskFailure("worker_loss", "BlobLost", message))
+            raise BlobFaultError(AttemptFailure("worker_loss", "BlobLost", message))
 
     async def check_upload(self, run_id: RunId, period: int | None) -> None:
         """Raise `BlobFaultError` if this worker reaches no majority of the shard's replicas."""
@@ -85,7 +85,9 @@ class BlobFaultDetector:
         reachable_count = sum(await asyncio.gather(*map(is_reachable, links)))
         if 2 * reachable_count <= len(links) and self._is_uninterrupted(run_id, period):
             message = f"the worker reaches {reachable_count} of the shard's {len(links)} replicas"
-            raise BlobFaultError(TaskFailure("worker_fault", STORE_UNREACHABLE_TYPE_NAME, message))
+            raise BlobFaultError(
+                AttemptFailure("worker_fault", STORE_UNREACHABLE_TYPE_NAME, message)
+            )
 
     def _is_uninterrupted(self, run_id: RunId, period: int | None) -> bool:
         return period is not None and period == self.get_shard_period(run_id)

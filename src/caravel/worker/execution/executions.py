@@ -13,7 +13,7 @@ from caravel.protocol.executor_messages import (
     TaskSucceeded,
 )
 from caravel.protocol.plan import USER_KEY_SIZE
-from caravel.protocol.tasks import TaskFailure, TaskSpec
+from caravel.protocol.tasks import AttemptFailure, TaskSpec
 from caravel.worker.execution.executor_connection import ExecutorConnection, ExecutorKey
 from caravel.worker.execution.task_timer import TaskTimer
 
@@ -28,7 +28,7 @@ class Execution(msgspec.Struct, eq=False):
     executor: ExecutorConnection | None = None
     destination: FileRange | None = None  # Allocated in advance for its output.
     timer: TaskTimer | None = None
-    abort_failure: TaskFailure | None = None  # Why the worker killed the executor.
+    abort_failure: AttemptFailure | None = None  # Why the worker killed the executor.
     function_key: FunctionKey = (b"", None)
     executor_key: ExecutorKey = ExecutorKey(b"", None, 1)
     sent_at: float = math.inf  # Unix time. Not set for the later tasks of a batch.
@@ -80,5 +80,5 @@ class ExecutionListener(Protocol[ExecutionT_contra]):
     ) -> None: ...
 
     def handle_execution_failure(
-        self, execution: ExecutionT_contra, failure: TaskFailure
+        self, execution: ExecutionT_contra, failure: AttemptFailure
     ) -> None: ...

@@ -37,7 +37,7 @@ from caravel.protocol.limits import (
     SLOT_MEMORY_PER_CACHED_FUNCTION,
 )
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.tasks import TaskFailure, TaskSpec
+from caravel.protocol.tasks import AttemptFailure, TaskSpec
 from caravel.transport.framing import FrameError
 from caravel.worker.execution.child_confirmations import ChildConfirmations
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
@@ -161,7 +161,7 @@ class ExecutorPool(Generic[ExecutionT]):
         """The executor that was ordered for `spec` still starts."""
         [execution] = [item for item in self._waiting_executions if item.spec is spec]
         self._waiting_executions.remove(execution)
-        failure = TaskFailure("cancelled", "CancelledError", "the task has moved")
+        failure = AttemptFailure("cancelled", "CancelledError", "the task has moved")
         self._listener.handle_execution_failure(execution, failure)
 
     def submit_batch(self, executions: Iterator[ExecutionT]) -> int:
@@ -219,7 +219,7 @@ class ExecutorPool(Generic[ExecutionT]):
         if execution.executor is not None:
             execution.executor.send(OutputAllocated(destination))
 
-    def abort_execution(self, execution: ExecutionT, failure: TaskFailure) -> None:
+    def abort_execution(self, execution: ExecutionT, failure: AttemptFailure) -> None:
         if execution.executor is not None and execution.abort_failure is None:
             execution.abort_failure = failure
             execution.executor.kill()
@@ -234,7 +234,7 @@ class ExecutorPool(Generic[ExecutionT]):
 
     def cancel_run(self, run_id: RunId) -> None:
         """End each execution of the run in a failure of kind `cancelled`."""
-        failure = TaskFailure("cancelled", "CancelledError", "the run was released")
+        failure = AttemptFailure("cancelled", "CancelledError", "the run was released")
         for executor, execution in self._executions.items():
             if execution.spec.run_id == run_id:
                 execution.abort_failure = failure
@@ -303,7 +303,7 @@ class ExecutorPool(Generic[ExecutionT]):
         if execution.timer is not None:
             execution.timer.cancel()
         message = f"{subject} exceeded timeout={timeout_s} seconds"
-        failure = TaskFailure("timeout", "TimeoutError", message)
+        failure = AttemptFailure("timeout", "TimeoutError", message)
 
         def handle_timeout() -> None:
             assert execution.executor is not None
@@ -393,7 +393,7 @@ class ExecutorPool(Generic[ExecutionT]):
             message = f"host={socket.gethostname()} cannot start an executor: {error!r}"
             for execution in self._list_waiting_executions(key)[self._starting_keys.count(key) :]:
                 self._waiting_executions.remove(execution)
-                failure = TaskFailure("worker_fault", type(error).__name__, message)
+                failure = AttemptFailure("worker_fault", type(error).__name__, message)
                 self._listener.handle_execution_failure(execution, failure)
             return
         if key.gpu_devices and not await self._take_devices(executor):
@@ -449,7 +449,7 @@ class ExecutorPool(Generic[ExecutionT]):
             self._end_batch(executor)
         if execution := self._executions.get(executor):
             message = "the task's executor process was stopped by a signal or a debugger"
-            self.abort_execution(execution, TaskFailure("crash", "ExecutorCrash", message))
+            self.abort_execution(execution, AttemptFailure("crash", "ExecutorCrash", message))
 
     def _handle_deadlock(self, executor: ExecutorConnection) -> None:
         if execution := self._executions.get(executor):
@@ -457,7 +457,7 @@ class ExecutorPool(Generic[ExecutionT]):
                 "the task's forks waited for threads that an earlier task's library had started, "
                 "such as those of Polars or OpenMP; use the spawn start method"
             )
-            self.abort_execution(execution, TaskFailure("crash", "ExecutorCrash", message))
+            self.abort_execution(execution, AttemptFailure("crash", "ExecutorCrash", message))
 
     def _handle_close(self, executor: ExecutorConnection) -> None:
         if executor not in self._supply.executors:
@@ -479,7 +479,7 @@ class ExecutorPool(Generic[ExecutionT]):
         self._listener.handle_execution_failure(execution, failure)
 
 
-def _build_crash_failure(exit_code: int | None) -> TaskFailure:
+def _build_crash_failure(exit_code: int | None) -> AttemptFailure:
     if exit_code is None:
         cause = "exited with an unknown status"
     elif exit_code >= 0:
@@ -488,4 +488,4 @@ def _build_crash_failure(exit_code: int | None) -> TaskFailure:
         cause = f"was killed by {_SIGNAL_NAMES.get(-exit_code, f'signal {-exit_code}')}"
     if exit_code == -signal.SIGKILL:
         cause += "; if the machine ran out of memory, use smaller tasks or fewer slots"
-    return TaskFailure("crash", "ExecutorCrash", f"the task's executor process {cause}")
+    return AttemptFailure("crash", "ExecutorCrash", f"the task's executor process {cause}")

@@ -14,7 +14,7 @@ from caravel.protocol.package_versions import (
     satisfies_version,
 )
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.tasks import AttemptFailure
 from caravel.serialization.context.distributions import read_installed_versions
 
 RESCAN_INTERVAL_S = 1.0
@@ -32,14 +32,14 @@ class InstalledPackages:
         self._mismatches: dict[str, str | None] = {}
         self._unpinned_texts: dict[str, str] = {}
 
-    def check_template(self, template: TaskTemplate) -> TaskFailure | None:
+    def check_template(self, template: TaskTemplate) -> AttemptFailure | None:
         """The scheduler has removed the requirements of a task that has an environment."""
         if template.package_requirements:
             message = (
                 f"the run has requirements, but the worker on host={socket.gethostname()} was "
                 "started without --install-packages"
             )
-            return TaskFailure("declined", IncompatibleVersionError.__name__, message)
+            return AttemptFailure("declined", IncompatibleVersionError.__name__, message)
         return self.check_versions(template.package_versions)
 
     def find_missing_versions(self, required_text: str) -> dict[str, str]:
@@ -55,7 +55,7 @@ class InstalledPackages:
             }
         return self._missing_versions[required_text]
 
-    def check_versions(self, required_text: str) -> TaskFailure | None:
+    def check_versions(self, required_text: str) -> AttemptFailure | None:
         if not required_text:
             return None
         if time.monotonic() - self._scanned_at >= RESCAN_INTERVAL_S:
@@ -63,7 +63,7 @@ class InstalledPackages:
         if required_text not in self._mismatches:
             self._mismatches[required_text] = self._describe_mismatch(required_text)
         if message := self._mismatches[required_text]:
-            return TaskFailure("declined", IncompatibleVersionError.__name__, message)
+            return AttemptFailure("declined", IncompatibleVersionError.__name__, message)
         return None
 
     def _rescan_versions(self) -> None:

@@ -14,7 +14,7 @@ from caravel.protocol.identifiers import (
     get_shard_index,
 )
 from caravel.protocol.tasks import (
-    TaskFailure,
+    AttemptFailure,
     TaskOutput,
     TaskSpec,
 )
@@ -125,7 +125,7 @@ class OutputPublisher:
         try:
             graph = decode_returned_graph(spec, buffer.map_view() if buffer else data or b"")
         except GraphError as error:
-            failure = TaskFailure("serialization", type(error).__name__, str(error))
+            failure = AttemptFailure("serialization", type(error).__name__, str(error))
             self.events.handle_task_failure(spec, failure)
         else:
             output.returned_graph, output.size = graph, 0  # No worker holds a value for it.

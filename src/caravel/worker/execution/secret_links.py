@@ -9,7 +9,7 @@ import os
 
 from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, contains_path
 from caravel.executor.secret_exposure import LINK_TARGETS_VARIABLE, build_exposure_error
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.tasks import AttemptFailure
 
 
 class SecretLinks:
@@ -18,7 +18,7 @@ class SecretLinks:
         settings = json.loads(os.environ.get(ISOLATION_SETTINGS_VARIABLE, "{}"))
         self._hidden_paths: list[str] = settings.get("hidden_paths", [])
 
-    def check_targets(self) -> TaskFailure | None:
+    def check_targets(self) -> AttemptFailure | None:
         for path, initial_target in self._targets.items():
             if not os.path.exists(path):
                 continue
@@ -29,7 +29,7 @@ class SecretLinks:
                 error = build_exposure_error(
                     f"{path} now leads to {target}, so task code can read it; restart the nodes"
                 )
-                return TaskFailure("declined", type(error).__name__, str(error))
+                return AttemptFailure("declined", type(error).__name__, str(error))
         return None
 
     def _is_hidden(self, path: str) -> bool:

@@ -3,11 +3,11 @@
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.tasks import (
     DISK_HUNG_TYPE_NAME,
-    TaskFailure,
+    AttemptFailure,
 )
 from caravel.worker.data.spill import DiskHungError
 
 
-def build_storage_failure(error: StorageFullError) -> TaskFailure:
+def build_storage_failure(error: StorageFullError) -> AttemptFailure:
     type_name = DISK_HUNG_TYPE_NAME if isinstance(error, DiskHungError) else type(error).__name__
-    return TaskFailure("worker_fault", type_name, str(error))
+    return AttemptFailure("worker_fault", type_name, str(error))

@@ -21,7 +21,7 @@ from caravel.protocol.limits import (
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import (
     DISK_HUNG_TYPE_NAME,
-    TaskFailure,
+    AttemptFailure,
     TaskOutput,
     TaskSpec,
 )
@@ -127,7 +127,7 @@ class TaskRunner:
             self.installer.close()
         self.data_plane.close()
 
-    def _check_template(self, template: TaskTemplate) -> TaskFailure | None:
+    def _check_template(self, template: TaskTemplate) -> AttemptFailure | None:
         """Return the failure with which this worker declines its tasks."""
         if template.requires_isolation and (failure := self._secret_links.check_targets()):
             return failure
@@ -197,7 +197,9 @@ class TaskRunner:
             if is_owner:
                 on_confirmed()
             else:
-                failure = TaskFailure("cancelled", "CancelledError", "the task has another owner")
+                failure = AttemptFailure(
+                    "cancelled", "CancelledError", "the task has another owner"
+                )
                 self._pool.abort_execution(execution, failure)
 
         self._events.confirm_run(execution.spec, handle_answer)
@@ -271,7 +273,7 @@ class TaskRunner:
             output.load_s = load_s
         self._publisher.publish_output(execution, reply, output)
 
-    def handle_execution_failure(self, execution: PinnedExecution, failure: TaskFailure) -> None:
+    def handle_execution_failure(self, execution: PinnedExecution, failure: AttemptFailure) -> None:
         if execution.disk_monitor is not None:
             execution.disk_monitor.cancel()
         self._builder.unpin_execution(execution)
@@ -303,7 +305,7 @@ class TaskRunner:
             except TimeoutError as error:
                 self._builder.unpin_execution(execution)
                 message = f"the task needs a spill file, and its disk hangs: {error.strerror}"
-                failure = TaskFailure("worker_fault", DISK_HUNG_TYPE_NAME, message)
+                failure = AttemptFailure("worker_fault", DISK_HUNG_TYPE_NAME, message)
                 self._events.handle_task_failure(execution.spec, failure)
                 return
             if is_intact:
@@ -331,8 +333,10 @@ class TaskRunner:
                 if execution.executor is not None and execution.abort_failure is None:
                     break
             message = f"the task uses a spill file, and its worker's disk hangs: {error.strerror}"
-            self._pool.abort_execution(execution, TaskFailure("cancelled", "TimeoutError", message))
-            failure = TaskFailure("worker_fault", DISK_HUNG_TYPE_NAME, message)
+            self._pool.abort_execution(
+                execution, AttemptFailure("cancelled", "TimeoutError", message)
+            )
+            failure = AttemptFailure("worker_fault", DISK_HUNG_TYPE_NAME, message)
             self._events.handle_task_failure(execution.spec, failure)
 
         if execution.disk_monitor is None:
@@ -340,7 +344,7 @@ class TaskRunner:
                 execution.spec.run_id, report_hang()
             )
 
-    async def _report_failure(self, spec: TaskSpec, failure: TaskFailure) -> None:
+    async def _report_failure(self, spec: TaskSpec, failure: AttemptFailure) -> None:
         self._events.handle_task_failure(spec, failure)
 
     async def _report_interruption(self, spec: TaskSpec) -> None:

@@ -35,7 +35,7 @@ from caravel.protocol.package_versions import (
     remove_digests,
 )
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.tasks import AttemptFailure
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.installed_packages import InstalledPackages
 from caravel.worker.packages.build_requests import NO_SOLUTION_EXIT_CODE, BuildRequest
@@ -90,7 +90,7 @@ class PackageInstaller:
         )
 
     def resolve_packages(
-        self, run_id: RunId, template: TaskTemplate, on_done: Callable[[str | TaskFailure], None]
+        self, run_id: RunId, template: TaskTemplate, on_done: Callable[[str | AttemptFailure], None]
     ) -> None:
         self._start_step(run_id, self._resolve_versions, template, on_done)
 
@@ -98,7 +98,7 @@ class PackageInstaller:
         self,
         run_id: RunId,
         template: TaskTemplate,
-        on_done: Callable[[PackageEnvironment | TaskFailure], None],
+        on_done: Callable[[PackageEnvironment | AttemptFailure], None],
     ) -> None:
         self._start_step(run_id, self._install_lock, template, on_done)
 
@@ -113,7 +113,7 @@ class PackageInstaller:
         run_id: RunId,
         step: Callable[[RunId, TaskTemplate], Awaitable[ResultT]],
         template: TaskTemplate,
-        on_done: Callable[[ResultT | TaskFailure], None],
+        on_done: Callable[[ResultT | AttemptFailure], None],
     ) -> None:
         async def run_step() -> None:
             try:
@@ -122,7 +122,7 @@ class PackageInstaller:
                 message = f"host={socket.gethostname()} cannot install the run's packages: {error}"
                 logger.warning("declining run_id=%s: %s", run_id, message)
                 type_name = getattr(error, "type_name", INSTALL_ERROR_NAME)
-                on_done(TaskFailure("declined", type_name, message))
+                on_done(AttemptFailure("declined", type_name, message))
             else:
                 on_done(result)
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from caravel.protocol.client_messages import DEADLOCK_REASON, SLOT_WAIT_REASON
 from caravel.protocol.identifiers import RunId, get_shard_index
-from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
+from caravel.protocol.tasks import AttemptFailure, OutputReference, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.host import SchedulerHost
@@ -320,7 +320,7 @@ class Dispatcher:
         is_store_behind = len(self._commands.pending) >= self._state.slot_count
         return is_store_behind and task.spec.task_index in task.run.output_sizes
 
-    def handle_task_failure(self, spec: TaskSpec, failure: TaskFailure) -> None:
+    def handle_task_failure(self, spec: TaskSpec, failure: AttemptFailure) -> None:
         if task := self._find_task(spec):
             task.output = None
             self._state.set_task_state(task, REPORTING)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.package_locks import is_lock_complete
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.tasks import AttemptFailure
 from caravel.protocol.worker_messages import CommandResult, LockPackages
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
@@ -30,7 +30,11 @@ class Installer(Protocol):
     def needs_environment(self, template: TaskTemplate, /) -> bool: ...
 
     def resolve_packages(
-        self, run_id: RunId, template: TaskTemplate, on_done: Callable[[str | TaskFailure], None], /
+        self,
+        run_id: RunId,
+        template: TaskTemplate,
+        on_done: Callable[[str | AttemptFailure], None],
+        /,
     ) -> None:
         """Find the versions of a `LockPackages` command."""
 
@@ -38,7 +42,7 @@ class Installer(Protocol):
         self,
         run_id: RunId,
         template: TaskTemplate,
-        on_done: Callable[[PackageEnvironment | TaskFailure], None],
+        on_done: Callable[[PackageEnvironment | AttemptFailure], None],
         /,
     ) -> None:
         """Build `template.package_lock`, and keep the environment until the run's release."""
@@ -81,8 +85,8 @@ class PackageInstalls:
             self._finish_install, run, spec.template.package_versions
         )
 
-        def handle_resolution(outcome: str | TaskFailure) -> None:
-            if isinstance(outcome, TaskFailure):
+        def handle_resolution(outcome: str | AttemptFailure) -> None:
+            if isinstance(outcome, AttemptFailure):
                 finish_install(outcome)
                 return
             worker_id, request_id = self._state.worker_id, self._commands.generate_request_id()
@@ -103,7 +107,7 @@ class PackageInstalls:
             self._installer.resolve_packages(run.run_id, template, handle_resolution)
 
     def _finish_install(
-        self, run: LocalRun, key: str, outcome: PackageEnvironment | TaskFailure
+        self, run: LocalRun, key: str, outcome: PackageEnvironment | AttemptFailure
     ) -> None:
         tasks = [
             task
@@ -113,7 +117,7 @@ class PackageInstalls:
         del run.environments[key]
         if None not in run.environments.values():
             del self._state.installing_runs[run]
-        if isinstance(outcome, TaskFailure):
+        if isinstance(outcome, AttemptFailure):
             for task in tasks:
                 if task.state is INSTALLING:  # A draining worker drops the others after the first.
                     self._dispatcher.handle_task_failure(task.spec, outcome)

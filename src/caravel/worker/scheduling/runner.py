@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from typing import Protocol
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
+from caravel.protocol.tasks import AttemptFailure, OutputReference, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import InputCopy
 
 
@@ -49,7 +49,7 @@ class RunnerListener(Protocol):
 
     def handle_task_success(self, spec: TaskSpec, output: TaskOutput) -> None: ...
 
-    def handle_task_failure(self, spec: TaskSpec, failure: TaskFailure) -> None: ...
+    def handle_task_failure(self, spec: TaskSpec, failure: AttemptFailure) -> None: ...
 
     def handle_task_interrupted(self, spec: TaskSpec) -> None:
         """The task must start again through no fault of its own, e.g. an input was evicted."""

@@ -1,4 +1,4 @@
-# N802: two waits for workers that have exited add up
+# N803: two waits for workers that have exited add up
 
 - **Found by:** a model checker, with `python -m tests.simulation lowered --first-seed 70264 --seed-count 1`, which fails its recovery bound of 22.9 s by about 1.5 s. The run then completes.
 - **Symptom:** The only worker drains, and exits about 13 s after the last fault. Its replacement then waits 10 s before it repeats a task that has raised on it.
