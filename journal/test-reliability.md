@@ -120,7 +120,7 @@ The cause was [found later](ci-duration.md#two-slow-tests-had-one-cause), and th
 
 ## Changes between a6ee711a and d669a779
 
-A model that had made none of these changes reviewed each one that removes or alters an assertion, a limit, a timing or a workload. It is the author of [feature-check.md](feature-check.md), whose own changes to the harness and to `_check_concurrency` nobody else has reviewed.
+A model that had made none of these changes reviewed each one that removes or alters an assertion, a limit, a timing or a workload. It is the author of [feature-check.md](feature-check.md), whose own changes to the harness and to `_check_concurrency` are [reviewed below](#the-changes-of-that-reviewer).
 
 | Change | Verdict |
 |---|---|
@@ -142,3 +142,29 @@ A model that had made none of these changes reviewed each one that removes or al
 | `test_user_docs.py` also checks each stored member's module; expected failures of N92, N103, N444, N740, N741 and K30 became tests | Stricter |
 | `test_idempotency_keys.py` no longer reads `LAUNCH_ID` in its task. `test_random_numbers.py` holds a generator in a later run instead of an earlier one. | Both accept less than before as a correct program. Both are upgrade steps in the changelog. |
 | The known issue N701 is marked `intermittent` | Its script may now pass unnoticed. It guards no fixed bug. |
+
+### The changes of that reviewer
+
+A second model, which wrote none of the code or the tests, reviewed these by reading.
+
+| Change | Verdict |
+|---|---|
+| The shared pipeline harness | As strict as at a6ee711a. The new fields of `Step` and `Task` default to the earlier graphs, and the random draws are the same. Without an allowed failure, `tokens_after_failure` equals `tokens`. `check_allowed_failures` is an addition. Only a campaign with a bucket omits the restored backup and the replicas' directories. |
+| `_check_concurrency` counts tasks with an allowed failure | As strict: the earlier scenarios have none. Where there is one, the task is now counted, so an assignment that it kept would be reported. |
+| The scenario `pools` | Unchanged since it was added, and the checks of `system` apply to it. It does not simulate `check_returned_needs`, whose refusal `test_gpus.py` tests. The 300 seeds without its relaxations were not repeated. |
+| `test_relay_faults.py` | The same limit, faults and seed as when it was added. The largest sample accepts more than the last one did, but the last one was wrong, since a restart resets a counter. Both prove that one model's worth of bytes was relayed. No sample lies between a submission and its fault. |
+| **The check for busy workers in `feature_campaign.py`** | **Too weak since it was added, and fixed.** It passed for a worker that missed the probe's timeout. It now waits for each worker's answer. |
+
+### Hazards in the tests added since a6ee711a
+
+That model also read the new cluster and fault tests, and some of the unit tests. Nobody else has reviewed these replacements.
+
+| Hazard | Replacement |
+|---|---|
+| A test of `test_gpus.py` left the pool `later`, which broke the message that another one matches. That order failed when tried. | The pool's name sorts last. The pattern is unchanged. |
+| The same file read one answer of `caravel nodes` | It waits for the same text |
+| `test_package_faults.py` called `Path.glob` during evictions | `glob_paths` |
+| `test_stopped_attempts.py` needed a worker's answer within 0.25 or 1 s | Its leader waits for 60 s. The blocked time now ends before that query, and the required share is 0.8 instead of 0.7. |
+
+Six files with a shared cluster then passed in reverse order, at a load average of about 100, as did the functions of `test_gpus.py`.
+A false suspicion of a worker would still change the exact counts of `test_item_exchanges.py`, `test_allowed_failures.py` and the test without faults in `test_pool_faults.py`.

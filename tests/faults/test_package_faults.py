@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 import caravel
+from tests.live_files import glob_paths
 from tests.package_index import list_build_processes, read_version, serve_package_index
 from tests.support import submit_sum, wait_until
 
@@ -124,7 +125,7 @@ def test_full_cache_evicts_only_environments_that_no_run_uses(index, cluster, tm
         return __import__("held").VERSION
 
     def list_cached_names():
-        paths = cluster.directory.glob("package-cache/environments/*/site-packages/*/data")
+        paths = glob_paths(cluster.directory, "package-cache/environments/*/site-packages/*/data")
         return {path.parent.name for path in paths}
 
     with cluster.connect() as client:

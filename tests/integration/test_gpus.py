@@ -143,7 +143,7 @@ def test_waiting_gpu_tasks_leave_the_other_slots_free_and_are_reported(cluster, 
     wait_until(lambda: (x := get_pool(client, "single")).running_count == 1 and x.ready_count == 3)
     assert get_pool(client, "gpu").resources == {"gpu": 4, "license": 2}
     options = "--cluster", cluster.cluster_file
-    assert "pool=single, 1/1 gpu busy" in run_caravel("nodes", *options).stdout
+    wait_until(lambda: "pool=single, 1/1 gpu busy" in run_caravel("nodes", *options).stdout)
     rows = map(str.split, run_caravel("pools", *options).stdout.splitlines())
     assert ["single", "1", "2", "gpu=1", "1", "3"] in rows
     (tmp_path / "release").touch()
@@ -205,19 +205,20 @@ def test_unknown_resource_is_refused_with_the_existing_ones(client):
 
 
 def test_unknown_pool_is_logged_at_once_and_its_tasks_wait(cluster, client, caplog, tmp_path):
-    wait = wait_for_file.options(pool="later", resources={"camera": 1})
+    # The pool outlives this test. Its name sorts last in the message that another test matches.
+    wait = wait_for_file.options(pool="spare", resources={"camera": 1})
     nodes = [wait.bind(tmp_path / "release") for _ in range(4)]
-    tiles = segment_tile.options(pool="later", resources={"camera": 1}).map(load_tile.map([1, 2]))
+    tiles = segment_tile.options(pool="spare", resources={"camera": 1}).map(load_tile.map([1, 2]))
     run = client.submit([nodes, sum_tiles.bind(tiles)])
-    assert "pool='later'" in caplog.text
+    assert "pool='spare'" in caplog.text
     assert "existing pools are ['default', 'gpu', 'single']" in caplog.text
-    wait_until(lambda: get_pool(client, "later").ready_count == 6)
-    assert get_pool(client, "later").worker_count == 0
+    wait_until(lambda: get_pool(client, "spare").ready_count == 6)
+    assert get_pool(client, "spare").worker_count == 0
 
     # The first worker gets all the tasks, and passes some on to the second.
     for running_count in (1, 2):
-        cluster.add_worker(pool="later", resources={"camera": 1})
-        wait_until(lambda n=running_count: get_pool(client, "later").running_count == n)
+        cluster.add_worker(pool="spare", resources={"camera": 1})
+        wait_until(lambda n=running_count: get_pool(client, "spare").running_count == n)
     (tmp_path / "release").touch()
     assert run.result(TIMEOUT_S)[1] == 300_000
 

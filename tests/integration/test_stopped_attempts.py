@@ -1,10 +1,13 @@
 """Usage and time reports count the attempts that fail, and those that their run's end stops."""
 
+import os
 import time
+from unittest import mock
 
 import pytest
 
 import caravel
+from tests.faults.harness.patches import build_patch_environment, extend_running_task_timeouts
 from tests.support import wait_until
 
 TIMEOUT_S = 120
@@ -13,8 +16,11 @@ HOLD_S = 1.0
 
 
 @pytest.fixture(scope="module")
-def cluster():
-    with caravel.LocalCluster(workers=1, slots=SLOT_COUNT, replicas=1) as local_cluster:
+def cluster(tmp_path_factory):
+    directory, patches = tmp_path_factory.mktemp("faults"), [extend_running_task_timeouts]
+    with mock.patch.dict(os.environ, build_patch_environment(directory, patches)):
+        local_cluster = caravel.LocalCluster(workers=1, slots=SLOT_COUNT, replicas=1)
+    with local_cluster:
         yield local_cluster
 
 
@@ -69,14 +75,15 @@ def test_run_that_queued_and_then_failed_is_named_for_the_time_of_its_attempts(
     wait_until_running(blocking_run)
     waiting_run = client.submit(caravel.task(abs).bind(-1), user="carol")
     time.sleep(HOLD_S)
+    blocked_until = time.time()  # `finished_at` also includes the leader's query of the worker.
     end_run(blocking_run, tmp_path / "fail", ending)
     waiting_run.wait(TIMEOUT_S)
-    report, finished_at = waiting_run.explain_time(), blocking_run.get_info().finished_at
+    report = waiting_run.explain_time()
     # The wait goes on until an executor has started.
-    blocked_s = finished_at - waiting_run.get_info().submitted_at
+    blocked_s = blocked_until - waiting_run.get_info().submitted_at
     blocked_share = min(blocked_s / report.phase_durations_s["queue"], 1)
     assert list(report.user_slot_counts) == ["bob"]
-    assert report.user_slot_counts["bob"] >= 0.7 * blocked_share * SLOT_COUNT
+    assert report.user_slot_counts["bob"] >= 0.8 * blocked_share * SLOT_COUNT
 
 
 def test_cancelled_run_keeps_the_explanation_of_its_wait(client, tmp_path):

@@ -5,7 +5,6 @@ import functools
 import signal
 import warnings
 
-from caravel.cluster.inspection import probe_metrics
 from caravel.cluster.resources import prepare_package_cache
 from caravel.store.blobs.bucket_ownership import CONFLICT_KEY
 from caravel.store.blobs.object_storage import open_bucket
@@ -20,6 +19,7 @@ from tests.faults.harness.pipeline_campaign import (
     wait_for_leaks_to_end,
 )
 from tests.faults.harness.pipelines import MIN_SPREAD_SCALE
+from tests.probes import wait_for_metrics
 from tests.s3_server import S3Server
 
 _GPU_WORKER = {"pool": GPU_POOL, "resources": (("gpu", 1),), "gpu_devices": ("0",)}
@@ -84,7 +84,7 @@ def _build_bucket_fault(server):
 
 def _list_busy_workers(cluster):
     addresses = [cluster.get_process(name).address for name in cluster.list_workers()]
-    reports = probe_metrics(addresses, cluster.load_config().credentials)
+    reports = wait_for_metrics(addresses, cluster.load_config().credentials)
     return [
         f"the worker at {address} has {name}={report.values[name]} after all runs have ended"
         for address, report in reports.items()

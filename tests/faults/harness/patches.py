@@ -11,6 +11,7 @@ from caravel.protocol.worker_messages import Delegate
 from caravel.raft import compaction, core
 from caravel.raft.directory import WalFile
 from caravel.store.blobs import collector
+from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.worker.data.download import Download
 from caravel.worker.data.server import ReaderConnection
 from caravel.worker.execution.executor_pool import ExecutorPool
@@ -160,6 +161,16 @@ def buffer_unsynced_wal_writes():
 def disable_quorum_timeout():
     """A leader without a quorum never steps down, as if its clock had stopped."""
     return patch.object(core, "QUORUM_TIMEOUT_S", float("inf"))
+
+
+def extend_running_task_timeouts():
+    """A run's end otherwise omits the attempts of a worker that answers after 0.25 or 1 s."""
+    query_owners = RunningTaskReader._query_owners
+
+    def query_with_long_timeout(reader, run, includes_logs, worker_ids=None, timeout_s=None):
+        return query_owners(reader, run, includes_logs, worker_ids, timeout_s=60.0)
+
+    return patch.object(RunningTaskReader, "_query_owners", query_with_long_timeout)
 
 
 def take_frequent_snapshots():
