@@ -67,10 +67,13 @@ that has workers is refused, as too many `cpus` already were. The log has the hi
 task that could reach such a global. But a task that returns `segment.bind(...)` reaches it too, and would have loaded a CUDA model on a CPU worker.
 A second capture now leaves out the tasks that the code only binds. If that guess is wrong, the global is a placeholder whose use fails the task.
 
-## Not measured
+## On a real GPU
 
-No GPU was available, so the example's CUDA path, the driver's utilization and the release of device memory are unverified. The test of that release
-uses a socket address that only a process's exit frees. `benchmarks.gpu_utilization` measures all three, and has run only on CPUs. There, with tiles of 128 by 128
+The example and `benchmarks.gpu_utilization` ran once on an NVIDIA H200, unchanged from their rehearsal on CPUs. [The docs](../docs/gpus.md#measurements) have the table.
+The GPU was 79% busy with tasks of 80 ms and 73% with tasks of 10 ms, against 89% in a plain loop. The gap between two tasks explains most of that: 5 ms and 1.5 ms.
+The client never imported PyTorch, a task without `gpu` saw no device, and each change of user found 139.3 of 139.8 GiB free after the previous one had held 112 GiB.
+
+The test of that release in CI uses a socket address that only a process's exit frees. The benchmark also ran on CPUs. There, with tiles of 128 by 128
 pixels and one device name, the function ran for 96% to 98% of the time with 8 tiles per task (68 to 100 ms), and for 84% to 88% with one (9 to 18 ms).
 The gap between two tasks was 2 to 4 ms. Nothing overlaps that gap, so GPU tasks should take well over 20 ms.
 

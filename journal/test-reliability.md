@@ -168,3 +168,14 @@ That model also read the new cluster and fault tests, and some of the unit tests
 
 Six files with a shared cluster then passed in reverse order, at a load average of about 100, as did the functions of `test_gpus.py`.
 A false suspicion of a worker would still change the exact counts of `test_item_exchanges.py`, `test_allowed_failures.py` and the test without faults in `test_pool_faults.py`.
+
+The last reviewer's own changes were read by a model that had not written them: `feature_campaign.py`, `test_package_faults.py`, `test_stopped_attempts.py` and its patch.
+Each is as strict as before. That patch means that no test covers the real timeouts of the leader's query.
+
+## Three failures in one run of CI
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_seed_of_a_module_applies_to_its_import_only` | An earlier test had imported a submodule after the collection, and only its package was hidden. Reproduced with that order. | Every local module of other tests is hidden. |
+| `damaged_index_deletes_only_history.py header` | A snapshot's directory appears before the log refers to it. Reproduced with a delay of 8 s between the two. | The helper waits for the metric `store_snapshot_index`. |
+| `test_peak_memory_of_a_reduction_follows_the_slot_count` | The product: merges went to a paused worker. Reproduced by stopping workers at random. My first guess, the rule for overdue tasks, was wrong. | [Two placement fixes](slot-waits.md#the-peak-memory-of-a-reduction). The test is unchanged. |
