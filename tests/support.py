@@ -69,3 +69,10 @@ def signal_executors(cluster, signal_number):
         with contextlib.suppress(psutil.NoSuchProcess):  # It has exited with its parent.
             if process.name().startswith("python"):  # Nodes and blob servers rename themselves.
                 process.send_signal(signal_number)
+
+
+def is_process_alive(pid):
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False

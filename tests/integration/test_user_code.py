@@ -9,13 +9,12 @@ import threading
 import time
 
 import numpy as np
-import psutil
 import pytest
 
 import caravel
 from caravel.protocol.errors import CaravelError, RunFailedError
 from caravel.protocol.limits import MAX_TASK_LOG_SIZE, MIB
-from tests.support import wait_until
+from tests.support import is_process_alive, wait_until
 
 TIMEOUT_S = 120
 
@@ -40,13 +39,6 @@ def read_pids(path):
     return [int(line) for line in path.read_text().split()] if path.exists() else []
 
 
-def is_running(pid):
-    try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
-
-
 def run_function(client, function, *args, **options):
     return client.submit(caravel.task(**options)(function).bind(*args)).result(TIMEOUT_S)
 
@@ -62,7 +54,7 @@ def block_signals_and_sleep(path):
 def wait_for_exit(path):
     pids = read_pids(path)
     assert len(pids) == 2
-    wait_until(lambda: not any(map(is_running, pids)))
+    wait_until(lambda: not any(map(is_process_alive, pids)))
 
 
 def test_crash_is_retried_without_spending_retries_or_losing_inputs(client, tmp_path):

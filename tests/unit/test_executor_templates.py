@@ -31,7 +31,7 @@ from caravel.serialization.values import deserialize_value
 from caravel.worker.execution.executor_launcher import ExecutorLauncher
 from caravel.worker.execution.spawner_requests import SpawnerRequests
 from tests.runner_harness import open_harness
-from tests.support import wait_until, wait_until_async
+from tests.support import is_process_alive, wait_until, wait_until_async
 
 SOURCES = {
     "plain": "",
@@ -250,9 +250,7 @@ def test_templates_are_bounded(fork_server):
 
     oldest, *_, newest = uvloop.run(request_spawners())
     wait_until(lambda: not os.path.exists(oldest.path))
-    wait_until(
-        lambda: not psutil.pid_exists(oldest.pid) or psutil.Process(oldest.pid).status() == "zombie"
-    )
+    wait_until(lambda: not is_process_alive(oldest.pid))
     assert psutil.pid_exists(newest.pid)
 
 
