@@ -12,7 +12,7 @@ from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
 
-from benchmarks.workloads.arrivals import generate_arrivals
+from benchmarks.workloads.arrivals import MAX_RUN_SIZE, generate_arrivals
 from benchmarks.workloads.mixes import MIXES
 from benchmarks.workloads.shapes import compute_depths
 from tests.simulation import environment
@@ -33,15 +33,15 @@ class RunFigures(NamedTuple):
     path_times_s: Counter
 
 
-def simulate_mix(options, seed):
-    count, cluster, runs = options.workers, Cluster(seed), []
+def simulate_mix(options, seed, cluster=None):
+    count, cluster, runs = options.workers, cluster or Cluster(seed), []
     arrivals = generate_arrivals(
         seed,
         options.rate * count,
         options.duration,
         options.scale,
         mix_name=options.mix,
-        max_run_size=MAX_RUN_SIZE_PER_WORKER * count,
+        max_run_size=options.max_run_size or min(MAX_RUN_SIZE_PER_WORKER * count, MAX_RUN_SIZE),
     )
     users = list(dict.fromkeys(arrival.user for arrival in arrivals))
 
@@ -59,6 +59,7 @@ def simulate_mix(options, seed):
         shares = [cluster.clock.random.triangular(1 / 2, 4 / 3, 7 / 6) for _ in range(count)]
         link_rates = [share * options.link_mb_per_s * 1e6 for share in shares]
         cluster.start_nodes(options.shards, SLOT_COUNT, link_rates)
+        cluster.message_counts.clear()
         for arrival in arrivals:
             cluster.clock.call_later(arrival.time_s, submit_run, arrival)
         cluster.clock.run_for(options.duration)
@@ -76,6 +77,21 @@ def simulate_mix(options, seed):
         )
         for name, run, bound_s in runs
     ]
+
+
+def simulate_seed(options, seed):
+    cluster = Cluster(seed)
+    return simulate_mix(options, seed, cluster), cluster.message_counts, cluster.load_totals
+
+
+def describe_messages(task_count, message_counts, load_totals):
+    """`wrong_spare_share` is of the passed loads with a spare slot, whose worker had none."""
+    counts = [("messages", message_counts.total()), *message_counts.most_common(8)]
+    counts.append(("passed_loads", load_totals["count"]))
+    return " ".join(f"{name}={count / task_count:.2f}" for name, count in counts) + (
+        f" load_age_s={load_totals['age_s'] / max(load_totals['busy_count'], 1):.2f}"
+        f" wrong_spare_share={load_totals['wrong_count'] / max(load_totals['spare_count'], 1):.2f}"
+    )
 
 
 def describe_runs(runs):
@@ -96,6 +112,7 @@ def parse_options(arguments=None):
     parser.add_argument("--shards", type=int, default=10)
     parser.add_argument("--rate", type=float, default=15, help="tasks per second and worker")
     parser.add_argument("--duration", type=float, default=30)
+    parser.add_argument("--max-run-size", type=int, help="by default 6 per worker, up to 6,000")
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--link-mb-per-s", type=float, default=300, help="the mean of the workers")
     parser.add_argument("--client-s", type=float, default=0, help="added to each run's latency")
@@ -106,11 +123,15 @@ def parse_options(arguments=None):
 def main():
     options = parse_options()
     with ProcessPoolExecutor() as pool:
-        results = pool.map(partial(simulate_mix, options), options.seeds)
-        runs = [run for result in results for run in result]
+        results, *counters = zip(
+            *pool.map(partial(simulate_seed, options), options.seeds), strict=True
+        )
+    runs = [run for result in results for run in result]
     for name in sorted({run.shape_name for run in runs}):
         print(f"{name:18}", describe_runs([run for run in runs if run.shape_name == name]))
     print(f"{'all':18}", describe_runs(runs))
+    totals = [sum(items, Counter()) for items in counters]
+    print(f"{'per task':18}", describe_messages(sum(run.task_count for run in runs), *totals))
 
 
 if __name__ == "__main__":

@@ -50,6 +50,9 @@ class Channel:
 
     def defer_message(self, message):
         self._frames.append(msgpack.encode(message))
+        self._cluster.message_counts[type(message).__name__] += 1
+        for load in getattr(message, "loads", ()):
+            self._cluster.record_passed_load(load)
 
     def send(self, message):
         self.defer_message(message)
@@ -274,13 +277,26 @@ class Cluster:
     def __init__(self, seed):
         self.clock = Clock(seed)
         self.links, self.store_link = Links(self.clock, PAIR_RATE), Link(1e12)
-        self.runs, self.leaders, self.workers = {}, [], []
+        self.runs, self.leaders, self.workers = {}, [], {}
+        self.message_counts = Counter()  # Between workers and leaders, by type.
+        self.load_totals = Counter()  # Of the loads that leaders have passed on.
 
     def start_nodes(self, shard_count, slot_count, link_rates):
         self.leaders += [Leader(self) for _ in range(shard_count)]
         for index, link_rate in enumerate(link_rates):
-            self.workers.append(Worker(self, f"machine-{index}:1/0", slot_count, link_rate))
+            worker_id = f"machine-{index}:1/0"
+            self.workers[worker_id] = Worker(self, worker_id, slot_count, link_rate)
         self.clock.run_for(3)
+
+    def record_passed_load(self, load):
+        state, totals = self.workers[load.worker_id].scheduler.state, self.load_totals
+        totals["count"] += 1
+        if not load.is_idle():  # An idle worker has no reason to report again.
+            totals["busy_count"] += 1
+            totals["age_s"] += load.age_s
+        if load.has_spare_slots(1):
+            totals["spare_count"] += 1
+            totals["wrong_count"] += state.free_slot_count <= state.queue.task_count
 
     def submit_run(self, shape, durations_s, sizes, function_names, user="user"):
         order = sort_depth_first(shape)
