@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import functools
 import gc
 import mmap
@@ -191,10 +192,10 @@ class InputReader:
         """Return a mapping, and the range of `source` in it."""
         if source.path is not None:
             with open(source.path, "rb", buffering=0) as file:
-                mapping = _PrivateMapping(file.fileno(), False)
+                mapping = self._create_mapping(file.fileno(), False)
         elif self._maps_extents:
             extent = range(source.offset, source.offset + source.size)
-            mapping = _PrivateMapping(self._arena_descriptor, True, extent)
+            mapping = self._create_mapping(self._arena_descriptor, True, extent)
             source = FileRange(None, source.offset - mapping.start, source.size)
         else:
             if self._arena_mapping is None:
@@ -203,6 +204,21 @@ class InputReader:
         _check_size(source, mapping.size - source.offset)
         self._task_mappings.add(mapping)
         return mapping, source
+
+    def _create_mapping(
+        self, descriptor: int, is_recycled: bool, extent: range | None = None
+    ) -> _PrivateMapping:
+        try:
+            return _PrivateMapping(descriptor, is_recycled, extent)
+        except OSError as error:
+            if error.errno != errno.ENOMEM:
+                raise
+        raise OSError(
+            errno.ENOMEM,
+            f"cannot map another input after mapped_input_count={len(self._task_mappings)}; "
+            "combine many inputs in a tree with caravel.reduce, or raise the workers' "
+            "vm.max_map_count or their limit of address space",
+        )
 
 
 _readers = weakref.WeakSet[InputReader]()

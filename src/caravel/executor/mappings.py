@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import mmap
 import os
 import resource
@@ -15,6 +16,7 @@ _MAP_NORESERVE = 0x4000
 _MADV_POPULATE_READ = 22
 MADV_COLLAPSE = 25
 _MFD_CLOEXEC = 1
+_OVERCOMMIT_MODE_PATH = "/proc/sys/vm/overcommit_memory"
 
 # Unlike the methods of `mmap.mmap`, these take an address and release the GIL.
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -43,9 +45,20 @@ def replace_mapping(
 
 
 def has_address_space_limit() -> bool:
-    """Under `ulimit -v` or `-d`, the unused parts of a mapping count too."""
+    """Under `ulimit -v`, `ulimit -d` or strict overcommit, a mapping's unused parts count too."""
     kinds = (resource.RLIMIT_AS, resource.RLIMIT_DATA)
-    return any(resource.getrlimit(kind)[0] != resource.RLIM_INFINITY for kind in kinds)
+    is_limited = any(resource.getrlimit(kind)[0] != resource.RLIM_INFINITY for kind in kinds)
+    return is_limited or _has_strict_overcommit()
+
+
+@functools.cache
+def _has_strict_overcommit() -> bool:
+    """In that mode the kernel ignores `MAP_NORESERVE`. See proc_sys_vm(5)."""
+    try:
+        with open(_OVERCOMMIT_MODE_PATH, "rb", buffering=0) as file:
+            return file.read().strip() == b"2"
+    except OSError:  # A sandbox may hide /proc/sys.
+        return False
 
 
 class AlignedMapping:

@@ -15,8 +15,10 @@ _INITIAL_RECEIVE_SIZE = 2 * MIB
 
 def configure_node_socket(peer_socket: socket.socket) -> None:
     """Accepted sockets inherit these options from a listening one."""
-    # Linux lets every user select Reno. The default may be BBR, whose pacing slows a fast link.
-    peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    # The default may be BBR, whose pacing slows a fast link. It stays if the administrator has
+    # removed Reno from `net.ipv4.tcp_allowed_congestion_control`, or a sandbox lacks the option.
+    with contextlib.suppress(OSError):
+        peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     with contextlib.suppress(OSError):  # Linux has the option from 6.15 on.
         peer_socket.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _MIN_RETRANSMISSION_TIMEOUT_US)
 
