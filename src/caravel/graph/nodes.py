@@ -417,6 +417,7 @@ def task(function: Any = None, /, **options: Unpack[TaskOptionOverrides]) -> Any
     memory: bytes, or a size such as "8GiB", that the task reserves on its worker (default None).
     pool: the pool whose workers run the task (default: its run's).
     resources: the counted resources that the task holds while it runs, such as {"gpu": 1}.
+    preemptible: whether a far more urgent task may suspend this one (default True).
     """
     task_options = DEFAULT_OPTIONS.apply_overrides(options)
     if function is None:

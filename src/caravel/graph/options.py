@@ -32,6 +32,7 @@ class TaskOptionOverrides(TypedDict, total=False):
     pool: str | None
     resources: Mapping[str, int] | None
     allow_failure: bool
+    preemptible: bool
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -47,6 +48,7 @@ class TaskOptions:
     pool: str | None = None  # None selects the run's.
     resources: Resources = ()
     allow_failure: bool = False
+    preemptible: bool = True
 
     def __post_init__(self) -> None:
         retries, timeout, checkpoint, name = self.retries, self.timeout, self.checkpoint, self.name
@@ -59,6 +61,8 @@ class TaskOptions:
             raise GraphError(f"{checkpoint=} must be True or False")
         if type(allow_failure := self.allow_failure) is not bool:
             raise GraphError(f"{allow_failure=!r:.80} must be True or False")
+        if type(preemptible := self.preemptible) is not bool:
+            raise GraphError(f"{preemptible=!r:.80} must be True or False")
         if name is not None and not (
             isinstance(name, str) and 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()
         ):

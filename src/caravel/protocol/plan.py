@@ -47,6 +47,7 @@ class TaskTemplate(FrozenRecord, frozen=True):
     package_lock: str = ""  # Set by `LockPackages`. See `package_locks`.
     allows_failure: bool = False  # After its last attempt, its output is a `caravel.TaskFailure`.
     item_readers: ItemReaders | None = None
+    is_preemptible: bool = True  # A far more urgent task may suspend it.
 
     def get_selector(self) -> WorkerSelector:
         return self.pool, self.resources

@@ -27,6 +27,7 @@ class ExecutionTimes(Protocol):
     fetch_s: float
     load_s: float
     executor_wait_s: float
+    suspended_s: float
 
 
 def clamp_execution_times(times: ExecutionTimes) -> None:
@@ -36,9 +37,11 @@ def clamp_execution_times(times: ExecutionTimes) -> None:
         and 0.0 <= times.fetch_s <= MAX_DURATION_S
         and 0.0 <= times.load_s <= MAX_DURATION_S
         and 0.0 <= times.executor_wait_s <= MAX_DURATION_S
+        and 0.0 <= times.suspended_s <= MAX_DURATION_S
     ):
         times.started_at = clamp_time(times.started_at, MAX_UNIX_TIME)
         times.duration_s = clamp_time(times.duration_s, MAX_DURATION_S)
         times.fetch_s = clamp_time(times.fetch_s, MAX_DURATION_S)
         times.load_s = clamp_time(times.load_s, MAX_DURATION_S)
         times.executor_wait_s = clamp_time(times.executor_wait_s, MAX_DURATION_S)
+        times.suspended_s = clamp_time(times.suspended_s, MAX_DURATION_S)

@@ -183,6 +183,7 @@ class TaskOutput(Record):
     executor_wait_s: float = 0.0  # From taking its slot until that request, likewise.
     stripes: StripeTable = b""  # Their holders have logged a pin for each.
     parts: PartSummary | None = None
+    suspended_s: float = 0.0  # Between its start and its end, and not part of `duration_s`.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

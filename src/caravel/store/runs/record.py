@@ -65,6 +65,7 @@ class Commit(Record):
     drawn_mask: int = 0  # See `TaskOutput`.
     load_s: float = 0.0  # Likewise.
     executor_wait_s: float = 0.0  # Likewise.
+    suspended_s: float = 0.0  # Likewise.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

@@ -144,6 +144,7 @@ def commit_restore(
                 result.drawn_mask,
                 result.load_s,
                 result.executor_wait_s,
+                result.suspended_s,
             )
         ready_indices = _end_restore(run, move_output(run, output, worker_id), worker_id)
         mark_chained_restores(run, ready_indices)

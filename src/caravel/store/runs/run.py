@@ -309,6 +309,7 @@ class ActiveRun:
             output.drawn_mask,
             output.load_s,
             output.executor_wait_s,
+            output.suspended_s,
         )
         record.template_commit_counts[self.get_template_index(task_index)] += 1
         self.remaining_task_count -= 1
