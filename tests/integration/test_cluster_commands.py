@@ -80,11 +80,28 @@ def test_metrics_and_health_cover_every_node(shell):
     wait_until(lambda: scrape_metric("caravel_worker_commit_seconds_count") == {"worker-0": 1})
     wait_until(lambda: sum(scrape_metric("caravel_store_leader_commits_total").values()) == 1)
     assert sum(scrape_metric("caravel_store_worker_writes_total").values()) > 1
+    free_sizes, disk_sizes = (scrape_metric(f"caravel_disk_{x}_bytes") for x in ("free", "size"))
+    assert all(0 < free_sizes[name] <= disk_sizes[name] for name in nodes)
+    with caravel.connect(shell.cluster_file) as client:
+        client.submit(caravel.task(abs).map(range(50)), pool="empty")
+    wait_until(lambda: 50 in scrape_metric("caravel_pool_ready_tasks").values())
     os.kill(nodes["worker-0"]["pid"], signal.SIGSTOP)
     status, body = fetch_path(address, "/health")
     assert status == 503
     assert "worker-0" in json.loads(body)["problems"]
     assert scrape_metric("caravel_node_up")["worker-0"] == 0
+
+
+def test_worker_keeps_its_fixed_port_after_a_restart(shell):
+    shell.run("up --workers 0 --replicas 1 --detach")
+    assert "above 65535" in shell.run("worker --port 65535 --count 2", 2)
+    address = shell.reserve_addresses(1)
+    shell.start_node(f"worker --slots 1 --name fixed --port {address.rpartition(':')[2]}")
+    os.kill(wait_until(lambda: shell.list_nodes().get("fixed-0", {}).get("pid")), signal.SIGKILL)
+    with caravel.connect(shell.cluster_file) as client:
+        run = submit_sum(client)
+        assert run.result(timeout=120) == 190
+        assert {task.worker.partition("/")[0] for task in run.list_tasks()} == {address}
 
 
 def test_issued_credential_works_until_it_is_revoked(shell):

@@ -666,6 +666,10 @@ def test_separately_started_nodes_through_a_forwarded_port(page, shell):
         wait_for_text(page, "#pools", "gpu")
         west_machine.kill()
         wait_for_event(page, "west-0", "lost")
+        with caravel.connect(shell.cluster_file) as client:
+            client.submit([add.bind(index, 1) for index in range(50)], pool="gpu")
+        pool_cells = page.locator("#pools tbody tr", has_text="gpu").locator("td")
+        wait_until(lambda: pool_cells.all_inner_texts()[:5] == ["gpu", "0", "50", "0", "50"])
         shell.run("drain east-0")
         wait_for_event(page, "east-0", "drained")
         replicas[2].terminate()

@@ -17,7 +17,7 @@ def list_pools(cluster_file: Path | None, as_json: bool) -> None:
         print_json(pools)
         return
     print_table(
-        ["POOL", "WORKERS", "SLOTS", "RESOURCES", "RUNNING", "READY"],
+        ["POOL", "WORKERS", "SLOTS", "RESOURCES", "RUNNING", "READY", "REQUIRED WORKERS"],
         [
             (
                 pool.name,
@@ -26,6 +26,7 @@ def list_pools(cluster_file: Path | None, as_json: bool) -> None:
                 format_resources(tuple(pool.resources.items())) or None,
                 pool.running_count,
                 pool.ready_count,
+                f"{pool.required_worker_count:.1f}",
             )
             for pool in pools
         ],

@@ -50,6 +50,7 @@ from caravel.transport.addresses import are_loopback_shards
 
 # Long enough to report a wrong option. A worker may wait longer for a store that is not up yet.
 _START_CHECK_TIMEOUT_S = 5.0
+_MAX_PORT = 65535
 
 
 @click.option(
@@ -159,6 +160,11 @@ def run_store(
     help="Disk space for those packages. Default: 20GiB.",
 )
 @click.option("--host", help="Host at which peers reach this machine. Default: the store's route.")
+@click.option(
+    "--port",
+    type=click.IntRange(min=1, max=_MAX_PORT),
+    help="The first worker's data port. Further workers take the next ones. Default: free ports.",
+)
 @click.option("--name", help="Workers are named NAME-INDEX. Default: HOSTNAME-PID.")
 @directory_option
 @metrics_address_option
@@ -173,6 +179,7 @@ def run_workers(
     install_packages: bool,
     package_cache_size: int | None,
     host: str | None,
+    port: int | None,
     name: str | None,
     directory: Path | None,
     metrics_address: str | None,
@@ -187,6 +194,8 @@ def run_workers(
     name = name or f"{socket.gethostname()}-{os.getpid()}"
     if not re.fullmatch(r"\w[\w.-]{0,99}", name):
         raise click.BadParameter(f"name={name!r} must be 1 to 100 letters, digits, '.' or '-'")
+    if port is not None and port + count - 1 > _MAX_PORT:
+        raise click.BadParameter(f"{port=} and {count=} need ports above {_MAX_PORT}")
     resources = parse_resource_options(resource_texts)
     package_cache = prepare_package_cache(directory, install_packages, package_cache_size)
     names = [f"{name}-{index}" for index in range(count)]
@@ -201,8 +210,11 @@ def run_workers(
             resources=resources,
             gpu_devices=devices,
             package_cache=package_cache,
+            port=0 if port is None else port + index,
         )
-        for name, devices in zip(names, divide_gpu_devices(count, resources), strict=True)
+        for index, (name, devices) in enumerate(
+            zip(names, divide_gpu_devices(count, resources), strict=True)
+        )
     ]
     _run_nodes(specs, cluster_file, directory, metrics_address, as_json)
 

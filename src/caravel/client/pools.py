@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import logging
+from collections.abc import Iterable
 
 from caravel.client.router import ShardRouter
 from caravel.protocol.client_messages import ListPools, PoolInfo, RunResult, SubmitRun, WatchRun
@@ -16,13 +17,18 @@ _CHECK_TIMEOUT_S = 2.0
 
 
 async def list_pools(router: ShardRouter, timeout_s: float) -> list[PoolInfo]:
-    """Each shard has its own tasks, and all shards have the same workers."""
     shard_rows = await router.call_current_shards(ListPools(), list[PoolInfo], timeout_s)
+    return merge_pools(itertools.chain(*shard_rows))
+
+
+def merge_pools(rows: Iterable[PoolInfo]) -> list[PoolInfo]:
+    """Each shard has its own tasks, and all shards have the same workers."""
     pools: dict[str, PoolInfo] = {}
-    for row in sorted(itertools.chain(*shard_rows), key=lambda row: (row.name, -row.worker_count)):
+    for row in sorted(rows, key=lambda row: (row.name, -row.worker_count)):
         if (pool := pools.setdefault(row.name, row)) is not row:
             pool.running_count += row.running_count
             pool.ready_count += row.ready_count
+            pool.required_worker_count += row.required_worker_count
     return list(pools.values())
 
 

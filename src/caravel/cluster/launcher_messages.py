@@ -34,6 +34,7 @@ class WorkerSpec(_Message):
     resources: Resources = ()
     gpu_devices: tuple[str, ...] = ()
     package_cache: PackageCacheSettings | None = None
+    port: int = 0
 
 
 NodeSpec = StoreSpec | WorkerSpec

@@ -2,6 +2,8 @@
 
 import contextlib
 import itertools
+import os
+import shutil
 import socket
 import threading
 import time
@@ -37,7 +39,8 @@ class _NodeCollector(Collector):
     def collect(self) -> Iterable[Metric]:
         families: dict[str, Metric] = {}
         for node, metrics in self._probe_nodes():
-            _add_values(families, _get_sample_values(metrics), {"node": node.spec.name})
+            values = _get_sample_values(metrics) | _measure_disk_space(node.spec.directory)
+            _add_values(families, values, {"node": node.spec.name})
             for labels, values in metrics.labelled_values if metrics else ():
                 _add_values(families, values, {"node": node.spec.name, **labels})
             for histogram in metrics.histograms if metrics else ():
@@ -103,6 +106,15 @@ def _get_sample_values(metrics: NodeMetrics | None) -> dict[str, float]:
         values["process_resident_memory_bytes"] = process.memory_info().rss
         values["process_open_fds"] = process.num_fds()
     return values
+
+
+def _measure_disk_space(directory: str) -> dict[str, float]:
+    """A worker creates its directory when it first spills."""
+    for path in (directory, os.path.dirname(directory)):
+        with contextlib.suppress(OSError):
+            usage = shutil.disk_usage(path)
+            return {"disk_free_bytes": usage.free, "disk_size_bytes": usage.total}
+    return {}
 
 
 class _MetricsServer(ThreadingTCPServer):

@@ -104,6 +104,7 @@ def run_node(
                 resources=spec.resources,
                 gpu_devices=spec.gpu_devices,
                 package_cache=spec.package_cache,
+                port=spec.port,
             )
             run_worker_node(
                 config, settings, report_ready, lambda: send_event(NodeDraining(spec.name))

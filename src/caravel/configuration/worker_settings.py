@@ -27,3 +27,4 @@ class WorkerSettings(msgspec.Struct, frozen=True):
     resources: Resources = ()
     gpu_devices: tuple[str, ...] = ()  # An item of `CUDA_VISIBLE_DEVICES` for each unit of `gpu`.
     package_cache: PackageCacheSettings | None = None  # Set if the worker installs packages.
+    port: int = 0  # 0 selects a free port.

@@ -8,13 +8,16 @@ from typing import Any
 
 import msgspec
 
+from caravel.client.pools import merge_pools
 from caravel.client.router import ShardRouter
 from caravel.cluster.inspection import ReplicaReport, find_leaders, find_membership, probe_replicas
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.dashboard.events import EventLog
 from caravel.protocol.client_messages import (
+    ListPools,
     ListWorkerDisconnects,
     ListWorkers,
+    PoolInfo,
     RequestBody,
     WorkerDisconnect,
     WorkerInfo,
@@ -62,9 +65,12 @@ class ClusterMonitor:
         for replica in replicas:
             self._events.record_replica(time.time(), replica)
         tasks_per_s = sum(map(self._record_leader_status, leaders)) if leaders else None
-        workers, busy_slot_count, error_text = None, None, None
+        workers, pools, busy_slot_count, error_text = None, None, None, None
         try:
-            workers = await self._sample_workers()
+            workers, pool_rows = await asyncio.gather(
+                self._sample_workers(), self._list_all(ListPools(), list[PoolInfo])
+            )
+            pools = merge_pools(pool_rows)
             busy_slot_count = sum(worker.busy_slot_count for worker in workers)
         except CaravelError as error:
             error_text = str(error)
@@ -72,6 +78,7 @@ class ClusterMonitor:
         return {
             "samples": list(self._samples),
             "workers": workers,
+            "pools": pools,
             "error": error_text,
             "events": self._events.collect_newest_events(),
             "replicas": [

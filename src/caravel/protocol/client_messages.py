@@ -258,6 +258,24 @@ class PoolInfo(Record):
     running_count: int = 0
     ready_count: int = 0  # Tasks whose inputs are committed, and that have not started.
     resources: dict[str, int] = {}  # The sum over its workers.
+    # The workers that would run at once all tasks that lack only a worker. See `pool_demand`.
+    required_worker_count: float = 0.0
+
+
+class PoolWorker(Record):
+    id: WorkerId
+    is_idle: bool  # It owns no task of the shard.
+    is_draining: bool
+    lifetime: NodeLifetime
+
+
+class PoolReport(Record):
+    """One shard's view of a pool."""
+
+    info: PoolInfo
+    workers: list[PoolWorker]
+    has_lease: bool  # No other autoscaler of the pool has asked this leader recently.
+    leader_age_s: float
 
 
 class WorkerDisconnect(Record):
@@ -430,6 +448,13 @@ class ListPools(Message):
     """Returns `list[PoolInfo]`, whose task counts are those of this shard."""
 
 
+class ReportPool(Message):
+    """Returns `PoolReport`, and takes or renews the pool's lease for `autoscaler_id`."""
+
+    pool: str
+    autoscaler_id: str
+
+
 class ListWorkerDisconnects(Message):
     """Returns `list[WorkerDisconnect]`: the latest of the current leader, oldest first."""
 
@@ -502,6 +527,7 @@ RequestBody = (
     | DeleteRun
     | ListWorkers
     | ListPools
+    | ReportPool
     | ListWorkerDisconnects
     | DrainWorker
     | GetReplicaStatus

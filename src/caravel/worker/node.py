@@ -243,7 +243,7 @@ def run_worker_node(
         asyncio.get_running_loop().set_exception_handler(_handle_loop_error)
         trim_heap_periodically()
         listener = Listener(config.credentials)
-        await listener.start(join_address(settings.host, 0))
+        await listener.start(join_address(settings.host, settings.port))
         try:
             node = WorkerNode(config, settings, listener, on_drain)
             await node.run_until_drained(lambda: on_ready(listener.address))

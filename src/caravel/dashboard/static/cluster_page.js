@@ -9,6 +9,7 @@ import { createSearchInput, includesText } from "./view_state.js";
 
 const MAX_WORKER_ROW_COUNT = 100;
 const MAX_EVENT_ROW_COUNT = 30;
+const ROUNDING_ERROR = 1e-6;
 const UNKNOWN = "unknown";
 const REPLICA_HEADERS =
   ["Replica", "Address", "State", "Uptime", "Restarts", "Term", "Applied index", "Active runs", "Problem"];
@@ -16,7 +17,8 @@ const WORKER_HEADERS = [
   "Worker", "Address", "State", "Uptime", "Restarts", "Pool", "Busy slots", "Busy resources", "Queued tasks",
   "Memory", "CPU speed", "Downlink", "Uplink", "Problem",
 ];
-const POOL_HEADERS = ["Pool", "Workers", "Busy slots", "Busy resources", "Queued tasks"];
+const POOL_HEADERS =
+  ["Pool", "Workers", "Required workers", "Running tasks", "Ready tasks", "Busy slots", "Busy resources"];
 const EVENT_HEADERS = ["Time", "Node", "Event", "Detail"];
 
 export function createClusterPage() {
@@ -31,7 +33,7 @@ export function createClusterPage() {
     ["replicas", "pools", "workers", "events"].map((id) => createElement("div", { id }));
 
   async function refreshReport(fetchJson) {
-    const { samples, workers, replicas, events, error } = await fetchJson("cluster");
+    const { samples, workers, pools, replicas, events, error } = await fetchJson("cluster");
     const { time: now, tasks_per_s } = samples.at(-1);
     const leaders = replicas.filter((replica) => replica.is_leader).map(({ status }) => status);
     const shardCount = replicas.at(-1).shard_index + 1;
@@ -52,7 +54,7 @@ export function createClusterPage() {
     updateChildren(replicaList,
       createTable(REPLICA_HEADERS, replicas.map((replica) => createReplicaCells(replica, now))));
     updateChildren(eventList, ...createEventList(events, nodeFilter.value));
-    updateChildren(poolList, workers ? createPoolTable(workers) : UNKNOWN);
+    updateChildren(poolList, pools ? createPoolTable(pools, workers) : UNKNOWN);
     updateChildren(workerList, ...(workers ? createWorkerList(workers, nodeFilter.value, now) : [UNKNOWN]));
   }
 
@@ -105,11 +107,12 @@ function formatResources(workers) {
     .join(", ");
 }
 
-function createPoolTable(workers) {
-  const rows = [...new Set(workers.map(({ pool }) => pool))].sort().map((name) => {
+function createPoolTable(pools, workers) {
+  const rows = pools.map(({ name, worker_count, required_worker_count, running_count, ready_count }) => {
     const members = workers.filter(({ pool }) => pool === name);
-    const queuedCount = sumField(members, "queued_task_count");
-    return [name, formatCount(members.length), formatSlots(members), formatResources(members), formatCount(queuedCount)];
+    const requiredCount = Math.max(Math.ceil(required_worker_count - ROUNDING_ERROR), Math.min(ready_count, 1));
+    const counts = [worker_count, requiredCount, running_count, ready_count].map(formatCount);
+    return [name, ...counts, formatSlots(members), formatResources(members)];
   });
   return createTable(POOL_HEADERS, rows, { emptyText: "No worker is registered." });
 }

@@ -31,7 +31,7 @@ from caravel.store.leader.permissions import (
     require_node,
     require_owner,
 )
-from caravel.store.leader.pool_reports import list_pools
+from caravel.store.leader.pool_reports import AutoscalerReports, list_pools
 from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.usage_queries import UsageQueries
@@ -82,6 +82,7 @@ class ClientGateway:
         self._batcher = batcher
         self._registry = workers.registry
         self._worker_reports = workers.reports
+        self._autoscaler_reports = AutoscalerReports(state, workers.registry)
         self._submissions = submissions
         self._running_tasks = workers.running_tasks
         self._tasks: set[asyncio.Task[None]] = set()
@@ -209,6 +210,10 @@ class ClientGateway:
             case messages.ListPools():
                 await self._raft.confirm_read()
                 return list_pools(self._state, self._registry)
+            case messages.ReportPool():
+                require_admin(principal, "scale a pool")
+                await self._raft.confirm_read()
+                return self._autoscaler_reports.build_report(body)
             case messages.ListWorkerDisconnects():
                 return list(self._worker_reports.disconnects)
             case messages.DrainWorker(worker):

@@ -1,11 +1,15 @@
 """The workers of each pool, and the tasks that this shard's runs have for it."""
 
+import time
 from collections import Counter, defaultdict
 
-from caravel.protocol.client_messages import PoolInfo
+from caravel.protocol.client_messages import PoolInfo, PoolReport, PoolWorker, ReportPool
+from caravel.store.leader.pool_demand import compute_required_workers
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.needs import is_mixed
 from caravel.store.state import ShardState
+
+AUTOSCALER_LEASE_DURATION_S = 5.0
 
 
 def list_pools(state: ShardState, registry: WorkerRegistry) -> list[PoolInfo]:
@@ -31,11 +35,43 @@ def list_pools(state: ShardState, registry: WorkerRegistry) -> list[PoolInfo]:
             pool.slot_count += registration.slot_count
             for name, count in registration.resources:
                 pool.resources[name] = pool.resources.get(name, 0) + count
+    required_counts = compute_required_workers(state, registry)
     for name in {*pools, *task_counts}:
         pool = pools[name]
+        pool.required_worker_count = required_counts.get(name, 0.0)
         pool.name, pool.running_count = name, min(pool.running_count, task_counts[name])
         pool.ready_count = task_counts[name] - pool.running_count
     return [pools[name] for name in sorted(pools)]
+
+
+class AutoscalerReports:
+    """The leases are outside the log: two active autoscalers only start surplus workers."""
+
+    def __init__(self, state: ShardState, registry: WorkerRegistry) -> None:
+        self._state = state
+        self._registry = registry
+        self._start_time = time.monotonic()
+        self._leases: dict[str, tuple[str, float]] = {}  # (autoscaler_id, expiry_time) by pool.
+
+    def build_report(self, request: ReportPool) -> PoolReport:
+        now, pool = time.monotonic(), request.pool
+        self._leases = {name: lease for name, lease in self._leases.items() if lease[1] > now}
+        has_lease = pool not in self._leases or self._leases[pool][0] == request.autoscaler_id
+        if has_lease:
+            self._leases[pool] = request.autoscaler_id, now + AUTOSCALER_LEASE_DURATION_S
+        owner_ids = {
+            owner_id
+            for run in self._state.table.runs.values()
+            for owner_id, task_count in run.ownership.count_tasks_by_owner().items()
+            if task_count
+        }
+        workers = [
+            PoolWorker(key, key not in owner_ids, not item.is_available, item.registration.lifetime)
+            for key, item in self._registry.sessions.items()
+            if item.registration.pool == pool
+        ]
+        rows = (row for row in list_pools(self._state, self._registry) if row.name == pool)
+        return PoolReport(next(rows, PoolInfo(pool)), workers, has_lease, now - self._start_time)
 
 
 def build_pool_metrics(pools: list[PoolInfo]) -> list[tuple[dict[str, str], dict[str, float]]]:
@@ -47,6 +83,7 @@ def build_pool_metrics(pools: list[PoolInfo]) -> list[tuple[dict[str, str], dict
             "pool_slots": pool.slot_count,
             "pool_running_tasks": pool.running_count,
             "pool_ready_tasks": pool.ready_count,
+            "pool_required_workers": pool.required_worker_count,
         }
         metrics.append(({"pool": pool.name}, values))
         for name, count in pool.resources.items():
