@@ -21,6 +21,7 @@ class TaskRequests:
     def start_task(self, pid: int, task: ExecuteTask) -> None:
         self._pid, self._task = pid, task
         task_hooks.confirm_run, task_hooks.release_slot = self._confirm_run, self._release_slot
+        task_hooks.confirm_new_file = self._confirm_new_file
         task_hooks.needs_checkpoint = False
         task_hooks.get_execution_name = self._get_execution_name
         task_hooks.track_directory = self._track_directory
@@ -42,6 +43,10 @@ class TaskRequests:
         with self._lock:
             self._executor_name = self._executor_name or urandom(8).hex()
         return f"{task.run_id}_{task.task_index}-{self._executor_name}"
+
+    def _confirm_new_file(self) -> None:
+        if (task := self._task) and task.is_speculative:
+            self._confirm_run()
 
     def _confirm_run(self) -> None:
         if self._pid != getpid():  # A fork has no channel.

@@ -344,6 +344,7 @@ def _build_templates(
             pool=options.pool,
             resources=options.resources,
             allows_failure=options.allow_failure,
+            is_speculative=options.speculative,
             is_preemptible=options.preemptible,
         )
         template_indices[binding] = templates.setdefault(template, len(templates))

@@ -418,6 +418,8 @@ def task(function: Any = None, /, **options: Unpack[TaskOptionOverrides]) -> Any
     pool: the pool whose workers run the task (default: its run's).
     resources: the counted resources that the task holds while it runs, such as {"gpu": 1}.
     preemptible: whether a far more urgent task may suspend this one (default True).
+    speculative: repeat a stalled attempt on another machine (default: the run's option). Two
+        attempts may then run at once, so files must go through `write_atomically`.
     """
     task_options = DEFAULT_OPTIONS.apply_overrides(options)
     if function is None:

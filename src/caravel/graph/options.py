@@ -32,6 +32,7 @@ class TaskOptionOverrides(TypedDict, total=False):
     pool: str | None
     resources: Mapping[str, int] | None
     allow_failure: bool
+    speculative: bool | None
     preemptible: bool
 
 
@@ -49,6 +50,7 @@ class TaskOptions:
     resources: Resources = ()
     allow_failure: bool = False
     preemptible: bool = True
+    speculative: bool | None = None  # None selects the run's option.
 
     def __post_init__(self) -> None:
         retries, timeout, checkpoint, name = self.retries, self.timeout, self.checkpoint, self.name
@@ -63,6 +65,8 @@ class TaskOptions:
             raise GraphError(f"{allow_failure=!r:.80} must be True or False")
         if type(preemptible := self.preemptible) is not bool:
             raise GraphError(f"{preemptible=!r:.80} must be True or False")
+        if not isinstance(speculative := self.speculative, bool | None):
+            raise GraphError(f"{speculative=!r:.80} must be True, False or None")
         if name is not None and not (
             isinstance(name, str) and 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()
         ):

@@ -84,6 +84,7 @@ class ExecuteTask(Message):
     item_readers: ItemReaders | None = None  # That of its template.
     # Each bundle, with the selection of each of its parts. The inputs that these replace are empty.
     part_bundles: list[tuple[DataSource, list[int]]] = []
+    is_speculative: bool = False
 
 
 class ExecuteBatch(Message):
@@ -97,7 +98,7 @@ class OutputAllocated(Message):
 
 
 class FunctionStarted(Message):
-    """The function and its arguments are loaded, so the task's timeout starts."""
+    """The function and its arguments are loaded, so the task's own time starts."""
 
 
 class TaskSucceeded(Message):

@@ -3,6 +3,8 @@
 from array import array
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.output_forms import ItemReaders
 from caravel.protocol.resources import Need, Resources
@@ -48,9 +50,17 @@ class TaskTemplate(FrozenRecord, frozen=True):
     allows_failure: bool = False  # After its last attempt, its output is a `caravel.TaskFailure`.
     item_readers: ItemReaders | None = None
     is_preemptible: bool = True  # A far more urgent task may suspend it.
+    is_speculative: bool | None = None  # None if neither the task nor its run has the option.
+    is_run_speculative: bool = False  # The default for the graph that a task returns.
 
     def get_selector(self) -> WorkerSelector:
         return self.pool, self.resources
+
+    def add_run_speculation(self) -> "TaskTemplate":
+        """Apply `submit(speculative=True)`, which a task's own option overrides."""
+        return replace(
+            self, is_speculative=self.is_speculative is not False, is_run_speculative=True
+        )
 
     def build_need(self, run_pool: str) -> Need:
         return Need(self.pool or run_pool, self.resources, self.cpu_count, self.memory_size)

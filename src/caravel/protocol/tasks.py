@@ -143,7 +143,7 @@ class TaskSpec(Record):
     # Of a returned task: its rank in depth-first order, between two indices of the plan.
     position: float | None = None
     random_seed: bytes = b""  # See `build_task_seed`.
-    is_recovery: bool = False  # A restore, or a task that has lost an owner.
+    is_recovery: bool = False  # A restore, a second attempt, or a task that has lost an owner.
     is_nested: bool = False  # A task has submitted its run.
     # Of a run output or a checkpoint: how many such tasks its run has. Their uploads are spread.
     durable_task_count: int = 0
@@ -154,6 +154,7 @@ class TaskSpec(Record):
     # The error type and the message. The worker commits them as the output, and runs no function.
     allowed_failure: tuple[str, str] | None = None
     read_inputs: list[OutputReference] | None = None  # See `get_read_inputs`.
+    second_attempt_limit_s: float = 0.0  # Set for a second attempt. See `FirstAttempt.limit_s`.
 
 
 class TaskOutput(Record):

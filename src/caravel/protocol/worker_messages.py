@@ -4,6 +4,7 @@ from caravel.protocol.blob_pins import CheckedPinId
 from caravel.protocol.client_messages import MembershipVersion, Redirect
 from caravel.protocol.content_messages import ContentLocation, ContentRead, LocateContent
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.late_attempt_messages import LateAttempts, StopAttempt
 from caravel.protocol.late_fetch_messages import FetchAlternatives, LateFetch
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
@@ -56,6 +57,25 @@ class FailAttempt(TaskCommand):
     epoch: int
     failure: AttemptFailure
     running_attempts: list[Attempt] = []  # Of other tasks. The leader sets it if the run may end.
+
+
+class StartSecondAttempt(TaskCommand):
+    """The leader logs it for `worker_id`, after a `LateAttempts` of `first_worker_id`."""
+
+    task_index: int
+    epoch: int  # Of the first attempt.
+    first_worker_id: WorkerId
+    elapsed_s: float
+    limit_s: float  # See `FirstAttempt`.
+    budget_s: float  # For `RunRecord.second_attempt_slot_s`.
+
+
+class KeepAttempt(TaskCommand):
+    """Make an attempt of `worker_id` the task's only one, unless it has been replaced."""
+
+    task_index: int
+    epoch: int
+    is_confirmation: bool = False  # It is about to write a file, so it gets no second attempt.
 
 
 class RestoreOutputs(TaskCommand):
@@ -215,6 +235,8 @@ AnyTaskCommand = (
     | AdoptOutputs
     | LockPackages
     | FinishSave
+    | StartSecondAttempt
+    | KeepAttempt
 )
 UnloggedMessage = (
     RunningTasks
@@ -227,6 +249,7 @@ UnloggedMessage = (
     | RequestOffer
     | LateStart
     | LateFetch
+    | LateAttempts
     | RequestResourcePeers
     | CollectInputs
     | HandOver
@@ -254,6 +277,7 @@ class CommandResult(Message):
     restored_index: int | None = None  # Set by the accepted commit of its restore.
     # The answer to `LockPackages`: the run's `package_versions` and `package_lock`.
     locked_packages: tuple[str, str] | None = None
+    is_confirmed: bool = False  # The answer to `KeepAttempt.is_confirmation`.
 
 
 class PinResult(Message):
@@ -412,6 +436,7 @@ StoreToWorker = (
     | PeerLoads
     | PreparedPeers
     | FetchAlternatives
+    | StopAttempt
     | ResourcePeers
     | OutputsMoved
     | OutputsConsumed

@@ -94,6 +94,8 @@ def _fence_writers(commit_directory: Path, target_path: Path) -> None:
     replaced_directories = staged_writes.list_other_executions(commit_directory.with_suffix(""))
     if needs_confirmation := bool(replaced_directories) or target_path.exists():
         task_hooks.confirm_run()
+    else:
+        task_hooks.confirm_new_file()
     staged_writes.wait_for_commits(commit_directory, other_commits)
     for directory in other_commits:
         staged_writes.revoke_commit(directory, target_path.name)

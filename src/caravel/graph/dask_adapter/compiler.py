@@ -216,6 +216,8 @@ class _GraphConverter:
         self._unpositioned_keys: set[Hashable] = set()  # See `Node.has_position`.
         self._source_keys: dict[Hashable, Hashable] = {}  # With aliases resolved.
         self._writing_keys: set[Hashable] = set()  # Tasks that check a marker, and descendants.
+        # All writes and their descendants, which write metadata. Two attempts could destroy a file.
+        self._unrepeatable_keys: set[Hashable] = set()
         input_keys: dict[Hashable, list[Hashable]] = {}
         for key, entry in select_ancestors(graph, output_keys).items():
             if isinstance(entry, Alias):
@@ -249,7 +251,10 @@ class _GraphConverter:
             options = nodes[0].task.task_options.apply_overrides({"checkpoint": True})
             nodes[0].task = Task(run_steps, options)
             steps = [(remove_markers, [marker_paths], (), {}), (return_value, [None], (), {0: ~0})]
-            task = Task(run_steps, self._options.apply_overrides({"name": "finish-writes"}))
+            task = Task(
+                run_steps,
+                self._options.apply_overrides({"name": "finish-writes", "speculative": False}),
+            )
             self._nodes[keys[0]] = Node(task, (steps, nodes), (), keys[0])
 
     def limit_returned_graphs(self) -> None:
@@ -327,6 +332,8 @@ class _GraphConverter:
         has_check = self._side_effects.markers.check_count > check_count
         if has_check or not self._writing_keys.isdisjoint(input_keys):
             self._writing_keys.add(key)
+        if chain.builder.write_ranges or not self._unrepeatable_keys.isdisjoint(input_keys):
+            self._unrepeatable_keys.add(key)
         self._chains[key] = chain
 
     def _finish_chain(self, key: Hashable) -> Node[Any]:
@@ -336,6 +343,8 @@ class _GraphConverter:
             # Dask names a callable instance by its `repr`, and readers of a shared run see names.
             name = ascii(key_split(key).partition("(")[0])[1:-1][:MAX_NAME_LENGTH] or "task"
             overrides = {"name": name, **self._options_by_key.get(key, {})}
+            if key in self._unrepeatable_keys:
+                overrides["speculative"] = False
             if (task_key := repr(overrides)) not in self._tasks:
                 self._tasks[task_key] = Task(run_steps, self._options.apply_overrides(overrides))
             chain = self._chains.pop(key)

@@ -61,7 +61,8 @@ class RunningTaskReader:
         timeout_s: float = RUNNING_LOGS_TIMEOUT_S,
     ) -> list[_Reply]:
         replies, workers, request_time = {}, {}, time.time()
-        for owner in {assignment.owner for assignment in run.record.assignments.values()}:
+        owners = {assignment.owner for assignment in run.record.assignments.values()}
+        for owner in owners | {first.worker_id for first in run.ownership.first_attempts.values()}:
             is_selected = worker_ids is None or owner in worker_ids
             if is_selected and (session := self._registry.sessions.get(owner or "")):
                 replies[request_id := next(self._request_ids)] = asyncio.Future[RunningTasks]()
@@ -82,7 +83,7 @@ def _list_tasks(run: ActiveRun, replies: list[_Reply]) -> list[RunningTask]:
     tasks, no_faults = [], FaultCounts()
     for worker, reply, request_time in replies:
         for task_index, epoch, elapsed_s in reply.elapsed_times:
-            if _is_current_attempt(run, task_index, epoch):
+            if run.ownership.is_current_execution(worker.worker_id, task_index, epoch):
                 faults = run.record.fault_counts.get(task_index, no_faults)
                 task = RunningTask(
                     task_index,
@@ -104,13 +105,17 @@ def _list_attempts(run: ActiveRun, replies: list[_Reply]) -> list[Attempt]:
 
 def _list_logs(run: ActiveRun, replies: list[_Reply], max_size: int) -> list[TaskLog]:
     logs, total_size = [], 0
-    for task_index, epoch, text in sorted(item for _, reply, _ in replies for item in reply.logs):
+    items = [(*item, worker.worker_id) for worker, reply, _ in replies for item in reply.logs]
+    for task_index, epoch, text, worker_id in sorted(items):
         total_size += len(text.encode())
         # The record has the log of an attempt that has ended meanwhile.
-        if _is_current_attempt(run, task_index, epoch) and total_size <= max_size:
+        if _is_logged_attempt(run, worker_id, task_index, epoch) and total_size <= max_size:
             logs.append(TaskLog(task_index, run.get_template(task_index).name, text))
     return logs
 
 
-def _is_current_attempt(run: ActiveRun, task_index: int, epoch: int) -> bool:
-    return task_index in run.record.assignments and run.record.epochs[task_index] == epoch
+def _is_logged_attempt(run: ActiveRun, worker_id: WorkerId, task_index: int, epoch: int) -> bool:
+    """A reader follows one log per task. Of two attempts, that stays the first one's."""
+    first = run.ownership.first_attempts.get(task_index)
+    is_second = first is not None and first.worker_id != worker_id
+    return not is_second and run.ownership.is_current_execution(worker_id, task_index, epoch)

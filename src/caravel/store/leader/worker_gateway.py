@@ -9,6 +9,7 @@ from collections.abc import Callable
 from caravel.protocol.content_messages import ContentRead, LocateContent
 from caravel.protocol.errors import GraphTooLargeError
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.late_attempt_messages import LateAttempts
 from caravel.protocol.late_fetch_messages import LateFetch
 from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import Load, TaskHandle
@@ -62,6 +63,7 @@ from caravel.store.leader.silence_limit import (
     LATE_TICK_COUNT,
     SilenceLimit,
 )
+from caravel.store.leader.speculation import Speculation
 from caravel.store.leader.speed_comparison import SpeedComparison
 from caravel.store.leader.waiting_workers import WaitingWorkers
 from caravel.store.leader.worker_reports import WorkerReports
@@ -110,6 +112,7 @@ class WorkerGateway:
         )
         self._restore_planner = RestorePlanner(state.table, self.registry, batcher.add_command)
         self.lineage_copies = LineageCopies(self.registry)
+        self._speculation = Speculation(self.registry, batcher.add_command)
         self._waiting_workers = WaitingWorkers()
         self._contents = ContentDirectory()
         self._exited_ids: set[WorkerId] = set()  # Until their release is proposed.
@@ -148,6 +151,7 @@ class WorkerGateway:
             self.hints.remove_run(result.info.id)
             self._directed_offers.remove_run(result.info.id)
             self.lineage_copies.remove_run(result.info.id)
+            self._speculation.remove_run(result.info.id)
         for run_id in effects.added_run_ids:
             self.offers.offer_run(run_id)
         for command in effects.disowned_tasks:
@@ -171,6 +175,7 @@ class WorkerGateway:
                 if hints and message.committed_index is not None:
                     self.hints.record_commit(hints, message.committed_index, outbox)
                     self.lineage_copies.record_output(hints.run, message.committed_index)
+                    self._speculation.record_commit(hints.run, message.committed_index)
                 elif hints and message.restored_index is not None:
                     self.lineage_copies.record_output(hints.run, message.restored_index, True)
                 elif message.committed_index is not None:
@@ -387,6 +392,8 @@ class WorkerGateway:
             case LateFetch(run_id) if run := self._state.table.runs.get(run_id):
                 replies = list_fetch_alternatives(run, self.registry.sessions, worker_id, message)
                 self.send_messages([(worker_id, reply) for reply in replies])
+            case LateAttempts(run_id) if hints := self.hints.get_run_hints(run_id):
+                self._speculation.handle_report(hints, session, message)
             case HandOver():
                 self.send_messages([(message.recipient, message)])
             case CollectInputs():

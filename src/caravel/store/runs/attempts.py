@@ -14,11 +14,11 @@ from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.store.runs.record import Decline, FaultCounts
 from caravel.store.runs.restores import abandon_restore
 from caravel.store.runs.run import ActiveRun
+from caravel.store.runs.second_attempts import remove_attempt
 
 # Part of version 4 of the transitions. A worker whose disk still hangs fails a repeat at once.
 HUNG_DISK_RETRY_DELAY_S = 10.0
 MAX_ALLOWED_MESSAGE_LENGTH = 4096  # Part of version 5.
-MAX_RECORDED_ATTEMPT_COUNT = 65_536  # Likewise.
 
 
 def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
@@ -29,15 +29,13 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
     if failure.log_text:
         run.append_log(task_index, failure.log_text)
     faults = run.get_fault_counts(task_index)
-    record.uncommitted_slot_s += failure.duration_s * run.get_template(task_index).cpu_count
-    has_room = len(record.failed_attempts) < MAX_RECORDED_ATTEMPT_COUNT
-    if failure.duration_s and has_room and run.context.rules.version >= 5:
-        started_at = run.context.now - failure.duration_s
-        record.failed_attempts.append(Attempt(task_index, started_at, failure.duration_s))
+    started_at = run.context.now - failure.duration_s
+    run.record_uncommitted_attempt(Attempt(task_index, started_at, failure.duration_s))
+    has_two_attempts = task_index in run.ownership.first_attempts
     if failure.kind != "declined":
         error_text = f"{failure.type_name}: {failure.message}"
         faults.last_error = error_text[: run.context.rules.min_failure_text_length]
-        faults.first_attempt_at = faults.first_attempt_at or run.context.now - failure.duration_s
+        faults.first_attempt_at = faults.first_attempt_at or started_at
     retries = run.get_template(task_index).retries
     max_crash_count = max(run.context.rules.max_crash_count, retries + 1)
     # The counts are totals, and each restore has as many attempts as the first execution.
@@ -64,6 +62,8 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         if failure.type_name in (INSTALL_ERROR_NAME, RESOLUTION_ERROR_NAME):
             decline.first_failure = failure  # It explains more than another worker's lack does.
         can_retry = True
+    elif has_two_attempts:  # The other goes on, so this failure spends no retry.
+        can_retry = True
     elif is_upload_fault and not is_new_fault and run.context.rules.version >= 4:
         faults.repeated_upload_fault_count += 1  # A partition stalls a run, and never fails it.
         can_retry = True
@@ -88,6 +88,9 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         if len(faults.worker_errors) < max_crash_count or failure.kind != "declined":
             # Every user can list the workers, so this omits the message, which is private.
             faults.worker_errors[command.worker_id] = f"{failure.type_name:.80} in run {run.run_id}"
+        if has_two_attempts:
+            remove_attempt(run, task_index, command.worker_id)
+            return
         run.ownership.renew_assignment(task_index, None)
         delay_s = (
             0 if failure.kind == "declined" else _compute_retry_delay_s(run, task_index, faults)
@@ -101,6 +104,8 @@ def may_end_run(run: ActiveRun, command: FailAttempt) -> bool:
     """Predict it before `command` is logged. A wrong answer costs only time or usage."""
     record, task_index, failure = run.record, command.task_index, command.failure
     if task_index not in record.assignments or record.header.finish_branches:
+        return False
+    if task_index in run.ownership.first_attempts:
         return False
     template, faults = run.get_template(task_index), record.fault_counts.get(task_index)
     if failure.kind == "declined" or (template.allows_failure and _is_caused_by_task(failure)):
@@ -155,7 +160,9 @@ def abandon_declined_task(run: ActiveRun, task_index: int, epoch: int) -> None:
 
 
 def abandon_task(run: ActiveRun, task_index: int, failure: AttemptFailure) -> None:
-    if (output := run.record.outputs[task_index]) is not None:
+    if task_index in run.ownership.first_attempts:  # Only the second attempt is given up.
+        remove_attempt(run, task_index, None)
+    elif (output := run.record.outputs[task_index]) is not None:
         abandon_restore(run, output, failure)
     elif run.get_template(task_index).allows_failure and _is_caused_by_task(failure):
         _allow_failure(run, task_index, failure)

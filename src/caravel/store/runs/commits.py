@@ -5,11 +5,12 @@ from msgspec.structs import replace
 from caravel.protocol.worker_messages import CommandResult, CommitTask, FailAttempt, FinishSave
 from caravel.store.runs import attempts, expansions, restores
 from caravel.store.runs.run import ActiveRun
+from caravel.store.runs.second_attempts import keep_attempt
 from caravel.store.runs.version_pins import pin_package_versions
 
 
 def commit_task(run: ActiveRun, command: CommitTask) -> CommandResult:
-    """Only the latest execution wins, so no run completes while a later one is half done."""
+    """Only the latest execution or its first attempt wins, so no replaced one ends a run."""
     task_index, graph = command.task_index, command.output.returned_graph
     if not run.ownership.is_current_execution(command.worker_id, task_index, command.epoch):
         return answer_outdated_commit(run, command)
@@ -22,6 +23,8 @@ def commit_task(run: ActiveRun, command: CommitTask) -> CommandResult:
         return CommandResult(
             command.request_id, [], [], is_output_rejected=not _has_committed_digest(run, command)
         )
+    if run.ownership.first_attempts:
+        keep_attempt(run, task_index, command.worker_id)
     if (output := run.record.outputs[task_index]) is None:
         if graph is None:
             return run.commit_first_output(command)

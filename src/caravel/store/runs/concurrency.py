@@ -1,6 +1,7 @@
 """`max_concurrency`: a ready task above its function's limit has no assignment, so no worker.
 
 A task counts from its assignment to its commit or final failure, through retries and takeovers.
+From its first second attempt on, it counts twice.
 Its output is a checkpoint: a restore would need a permit that the tasks waiting for it could hold.
 """
 
@@ -19,7 +20,8 @@ class ConcurrencyLimiter:
     def __init__(self, record: RunRecord, graph: TaskGraph, ownership: TaskOwnership) -> None:
         self._graph = graph
         self._ownership = ownership
-        # Both are by function. The heaps have (task_index, max_concurrency).
+        # Both are by function. The sets have `~task_index` for a second permit, and the heaps have
+        # (task_index, max_concurrency).
         self._assigned_indices = defaultdict[str, set[int]](set)
         self._waiting_tasks = defaultdict[str, list[tuple[int, int]]](list)
         failed_indices = {failure.task_index for failure in record.task_failures}
@@ -29,8 +31,21 @@ class ConcurrencyLimiter:
                 continue
             if index in record.assignments:
                 self._assigned_indices[limit.function].add(index)
+                if (faults := record.fault_counts.get(index)) and faults.second_attempt_count:
+                    self.take_second_permit(index)
             elif index not in failed_indices:
                 self._waiting_tasks[limit.function].append((index, limit.max_concurrency))
+
+    def has_second_permit(self, task_index: int) -> bool:
+        """Return whether the task has one, or could take one."""
+        if (limit := self._graph.get_template(task_index).concurrency_limit) is None:
+            return True
+        indices = self._assigned_indices[limit.function]
+        return ~task_index in indices or len(indices) < limit.max_concurrency
+
+    def take_second_permit(self, task_index: int) -> None:
+        if limit := self._graph.get_template(task_index).concurrency_limit:
+            self._assigned_indices[limit.function].add(~task_index)
 
     def admit_tasks(
         self, ended_index: int | None, ready_indices: list[int], owner: WorkerId | None
@@ -41,7 +56,7 @@ class ConcurrencyLimiter:
         if ended_index is not None and (
             limit := self._graph.get_template(ended_index).concurrency_limit
         ):
-            self._assigned_indices[limit.function].discard(ended_index)
+            self._assigned_indices[limit.function] -= {ended_index, ~ended_index}
             functions[limit.function] = None
         for index in ready_indices:
             if limit := self._graph.get_template(index).concurrency_limit:

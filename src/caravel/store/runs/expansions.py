@@ -187,6 +187,8 @@ def _add_template(run: ActiveRun, template: TaskTemplate, parent: TaskTemplate) 
         package_lock=peer.package_lock,
         is_checkpoint=template.is_checkpoint or template.name in run.record.checkpointed_names,
     )
+    if parent.is_run_speculative:
+        template = template.add_run_speculation()
     template_index = run.template_indices.setdefault(template, len(run.templates))
     if template_index == len(run.templates):
         run.templates.append(template)

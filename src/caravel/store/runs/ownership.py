@@ -5,7 +5,7 @@ from collections import defaultdict
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.placement import TaskHandle
 from caravel.protocol.worker_messages import ClaimTasks
-from caravel.store.runs.record import Assignment, RunRecord
+from caravel.store.runs.record import Assignment, FirstAttempt, RunRecord
 
 
 class TaskOwnership:
@@ -17,10 +17,15 @@ class TaskOwnership:
         self.directed_indices: set[int] = set()  # Unowned, but not in `_tasks_by_owner`.
         self._blocked_indices: set[int] = set()  # Likewise.
         self.unplanned_indices: set[int] = set()  # Likewise.
+        self.first_attempts: dict[int, FirstAttempt] = {}  # By task index.
         for task_index, assignment in record.assignments.items():
             self._get_task_set(assignment).add(task_index)
+            if assignment.first_attempt:
+                self.first_attempts[task_index] = assignment.first_attempt
         holders = (output.holder for output in filter(None, record.outputs))
         self._participant_ids = {holder: holder for holder in holders if holder}
+        for first in self.first_attempts.values():
+            self.add_participant(first.worker_id)
 
     def _get_task_set(self, assignment: Assignment) -> set[int]:
         if assignment.is_unplanned:
@@ -63,8 +68,22 @@ class TaskOwnership:
         assignment = self._assignments[task_index]
         self._epochs[task_index] += 1
         self.set_owner(task_index, owner)
-        if assignment.suspected_execution and assignment.suspected_execution[0] != owner:
-            assignment.suspected_execution = None
+        if (first := assignment.first_attempt) and first.worker_id == owner:
+            assignment.suspected_execution, assignment.is_started = (owner, first.epoch), False
+            self.remove_first_attempt(task_index)
+        elif assignment.suspected_execution and assignment.suspected_execution[0] != owner:
+            assignment.suspected_execution, assignment.is_confirmed = None, False
+
+    def add_second_attempt(self, task_index: int, owner: WorkerId, first: FirstAttempt) -> None:
+        self.transfer_task(task_index, owner)
+        assignment = self._assignments[task_index]
+        assignment.first_attempt = self.first_attempts[task_index] = first
+        assignment.is_started = False
+        self.add_participant(first.worker_id)
+
+    def remove_first_attempt(self, task_index: int) -> None:
+        self._assignments[task_index].first_attempt = None
+        del self.first_attempts[task_index]
 
     def block_restore(self, task_index: int, input_indices: list[int]) -> None:
         assignment = self._assignments[task_index]
@@ -80,11 +99,13 @@ class TaskOwnership:
         self.unplanned_indices.add(task_index)
 
     def is_current_execution(self, worker_id: WorkerId, task_index: int, epoch: int | None) -> bool:
-        """Return whether no later execution of the task can have started."""
+        """Return whether no later execution, except its second attempt, can have started."""
         if (assignment := self._assignments.get(task_index)) is None:
             return False
         if epoch == self._epochs[task_index] or epoch is None:
             return True
+        if (first := assignment.first_attempt) and first.worker_id == worker_id:
+            return first.epoch == epoch
         # A worker that regains a task that it is running does not start it a second time.
         suspected = assignment.suspected_execution
         return suspected is not None and suspected[0] == worker_id and suspected[1] <= epoch
@@ -120,7 +141,11 @@ class TaskOwnership:
         return list(map(TaskHandle, task_indices, map(self._epochs.__getitem__, task_indices)))
 
     def count_tasks(self, worker_id: WorkerId) -> int:
-        return len(self._tasks_by_owner.get(worker_id, ()))
+        """Return how many the worker holds: its own, and those of its first attempts."""
+        task_count = len(self._tasks_by_owner.get(worker_id, ()))
+        for first in self.first_attempts.values():
+            task_count += first.worker_id == worker_id
+        return task_count
 
     def count_tasks_by_owner(self) -> dict[WorkerId | None, int]:
         return {owner: len(indices) for owner, indices in self._tasks_by_owner.items()}

@@ -34,6 +34,16 @@ class RunHeader(Record):
     pool_slot_count: int = 0
 
 
+class FirstAttempt(Record):
+    """A late attempt that goes on, while the task's owner has a second one."""
+
+    worker_id: WorkerId
+    epoch: int
+    started_at: float
+    repeated_at: float
+    limit_s: float  # A second attempt that runs this long is late too, and is stopped.
+
+
 class Assignment(Record):
     """The ownership record of a task that is ready, or whose output is being restored."""
 
@@ -53,6 +63,8 @@ class Assignment(Record):
     # Under any owner. Its side effects may then be half done, so a restore cannot be cancelled.
     was_started: bool = False
     is_unplanned: bool = False  # A restore that is unowned and not on offer until `PlanRestores`.
+    first_attempt: FirstAttempt | None = None
+    is_confirmed: bool = False  # By `KeepAttempt`.
 
 
 class Commit(Record):
@@ -96,6 +108,8 @@ class FaultCounts(Record):
     )
     repeated_upload_fault_count: int = 0  # The `StoreUnreachable` faults beyond those.
     allowed_failure: tuple[str, str] | None = None  # See `TaskSpec`.
+    second_attempt_count: int = 0
+    stalled_s: float = 0.0  # See `TaskInfo`.
 
 
 class Decline(Record):
@@ -161,6 +175,8 @@ class RunRecord(Record):
     unsaved_indices: dict[int, None] = {}  # Their other inputs, while the holders upload those.
     failed_attempts: list[Attempt] = []  # The first ones. All count in `uncommitted_slot_s`.
     stopped_attempts: list[Attempt] = []  # By the run's failure or cancellation. Likewise.
+    # What second attempts have used in vain or have reserved, less a credit for each that has won.
+    second_attempt_slot_s: float = 0.0
 
 
 def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:

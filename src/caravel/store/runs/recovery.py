@@ -10,6 +10,7 @@ from caravel.store.runs.holders import has_holder_exited
 from caravel.store.runs.lineage import restore_lineage
 from caravel.store.runs.restores import restore_awaited_output
 from caravel.store.runs.run import ActiveRun
+from caravel.store.runs.second_attempts import release_attempts
 
 
 def release_worker(
@@ -17,6 +18,7 @@ def release_worker(
 ) -> None:
     """Make the tasks of a suspected worker unowned. Handles in flight stay valid."""
     run.ownership.released_ids.add(worker_id)
+    release_attempts(run, worker_id)
     held_outputs = [item for item in run.record.outputs if item and item.holder == worker_id]
     if held_outputs:
         run.record.released_holders[worker_id] = has_exited

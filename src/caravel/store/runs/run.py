@@ -14,6 +14,7 @@ from caravel.protocol.plan import TaskTemplate, list_seed_streams
 from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.tasks import AttemptFailure, OutputReference, TaskOutput, TaskSpec
+from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, OutputsConsumed
 from caravel.store.runs.concurrency import ConcurrencyLimiter
 from caravel.store.runs.context import ApplyContext
@@ -23,6 +24,8 @@ from caravel.store.runs.record import Commit, FaultCounts, ReuseState, RunRecord
 from caravel.store.runs.remainders import RemainderTable
 from caravel.store.runs.stored_sizes import REMAINDER_REASON, add_stored_size, get_storage_reason
 from caravel.store.runs.taints import TaintTracker
+
+MAX_RECORDED_ATTEMPT_COUNT = 65_536  # Part of version 5 of the transitions.
 
 
 class ActiveRun:
@@ -73,7 +76,9 @@ class ActiveRun:
         if faults is None and not self.record.declines:
             return ()
         failed_ids = faults.worker_errors if faults else ()
-        worker_ids = itertools.chain(failed_ids, self.get_declining_workers(task_index))
+        first = self.ownership.first_attempts.get(task_index)
+        first_ids = [first.worker_id] if first else []
+        worker_ids = itertools.chain(first_ids, failed_ids, self.get_declining_workers(task_index))
         return tuple(dict.fromkeys(itertools.islice(worker_ids, limits.MAX_EXCLUDED_WORKER_COUNT)))
 
     def get_producer_cpu_type(self, task_index: int) -> str:
@@ -133,6 +138,8 @@ class ActiveRun:
             spec.must_claim_start |= faults.loss_count >= limits.START_CLAIM_LOSS_COUNT
             loss_count = limits.START_CLAIM_LOSS_COUNT + faults.started_loss_count
             spec.is_isolated = loss_count >= limits.ISOLATION_LOSS_COUNT
+            if first := self.ownership.first_attempts.get(task_index):
+                spec.second_attempt_limit_s, spec.is_recovery = first.limit_s, True
             if faults.allowed_failure:
                 spec.allowed_failure, spec.is_isolated = faults.allowed_failure, False
                 spec.inputs, spec.literal_blob_ids, spec.arguments = [], [], b""
@@ -360,6 +367,13 @@ class ActiveRun:
         output = self.record.outputs[task_index]
         if output and output.holder and output.size > self.max_unannounced_size:
             self.context.outbox.append((output.holder, OutputsConsumed(self.run_id, [task_index])))
+
+    def record_uncommitted_attempt(self, attempt: Attempt) -> None:
+        record, cpu_count = self.record, self.get_template(attempt.task_index).cpu_count
+        record.uncommitted_slot_s += attempt.duration_s * cpu_count
+        has_room = len(record.failed_attempts) < MAX_RECORDED_ATTEMPT_COUNT
+        if attempt.duration_s and has_room and self.context.rules.version >= 5:
+            record.failed_attempts.append(attempt)
 
     def append_log(self, task_index: int, text: str) -> None:
         record = self.record

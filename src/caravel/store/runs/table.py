@@ -18,10 +18,12 @@ from caravel.protocol.worker_messages import (
     CommitTask,
     FailAttempt,
     FinishSave,
+    KeepAttempt,
     LockPackages,
     RestoreOutputs,
+    StartSecondAttempt,
 )
-from caravel.store.runs import attempts, recovery, restores
+from caravel.store.runs import attempts, recovery, restores, second_attempts
 from caravel.store.runs.command_validation import has_valid_task_indices
 from caravel.store.runs.commits import commit_task, finish_save
 from caravel.store.runs.context import ApplyContext
@@ -125,6 +127,10 @@ class RunTable:
             elif isinstance(command, FailAttempt):
                 attempts.fail_attempt(run, command)
                 result = CommandResult(command.request_id, [], [])
+            elif isinstance(command, StartSecondAttempt):
+                result = second_attempts.start_second_attempt(run, command)
+            elif isinstance(command, KeepAttempt):
+                result = second_attempts.apply_keep_attempt(run, command)
             elif isinstance(command, FinishSave):
                 finish_save(run, command)
                 result = CommandResult(command.request_id, [], [])

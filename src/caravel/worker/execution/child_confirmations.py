@@ -18,11 +18,22 @@ class ChildConfirmations:
         self._on_request = on_request
         self._connections: set[socket.socket] = set()
         self._loop = asyncio.get_running_loop()
-        self._listener: socket.socket | None = None
+        self._listeners: list[socket.socket] = []
+        self._listens_for_new_files = False
+        self._open_listener(is_new_file=False)
+
+    def listen_for_new_files(self) -> None:
+        """Call it before a speculative task starts. Until then such requests are refused."""
+        if not self._listens_for_new_files:
+            self._listens_for_new_files = True
+            self._open_listener(is_new_file=True)
+
+    def _open_listener(self, is_new_file: bool) -> None:
         with contextlib.suppress(OSError):  # Another PID namespace may have the address.
-            self._listener = open_listener(build_confirmation_address(executor_pid))
-            self._listener.setblocking(False)
-            self._loop.add_reader(self._listener, self._accept_request, self._listener)
+            listener = open_listener(build_confirmation_address(self._executor_pid, is_new_file))
+            listener.setblocking(False)
+            self._listeners.append(listener)
+            self._loop.add_reader(listener, self._accept_request, listener)
 
     def _accept_request(self, listener: socket.socket) -> None:
         try:
@@ -51,7 +62,6 @@ class ChildConfirmations:
     def close(self) -> None:
         """Kill the executor's process group first."""
         self.release_requests()
-        if self._listener is not None:
-            self._loop.remove_reader(self._listener)
-            self._listener.close()
-            self._listener = None
+        while self._listeners:
+            self._loop.remove_reader(listener := self._listeners.pop())
+            listener.close()

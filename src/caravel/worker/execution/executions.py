@@ -36,6 +36,7 @@ class Execution(msgspec.Struct, eq=False):
         DataSource
     ] = ()  # Only an executor that loads the function gets them.
     part_bundles: Sequence[tuple[DataSource, list[int]]] = ()  # See `ExecuteTask`.
+    function_started_at: float = math.inf  # Monotonic. See `Runner.get_function_time_s`.
 
     def __post_init__(self) -> None:
         template = self.spec.template

@@ -53,6 +53,8 @@ from caravel.worker.execution.upcoming_tasks import UpcomingTasks
 
 # The tasks of a batch that have not started by then return to the scheduler.
 BATCH_TIMEOUT_S = 0.02
+# Beyond this, the time to load a speculative task's function counts as the function's.
+MAX_UNCOUNTED_LOAD_S = 10.0
 _SIGNAL_NAMES = {member.value: member.name for member in signal.Signals}
 
 
@@ -164,6 +166,21 @@ class ExecutorPool(Generic[ExecutionT]):
         failure = AttemptFailure("cancelled", "CancelledError", "the task has moved")
         self._listener.handle_execution_failure(execution, failure)
 
+    def get_function_time_s(self, spec: TaskSpec) -> float:
+        start_times = [x.function_started_at for x in self._executions.values() if x.spec is spec]
+        return max([0.0, *[time.monotonic() - start_time for start_time in start_times]])
+
+    def stop_task(self, spec: TaskSpec) -> bool:
+        if self.is_awaiting_executor(spec):
+            self.cancel_start(spec)
+            return True
+        for execution in self._executions.values():
+            if execution.spec is spec:
+                failure = AttemptFailure("cancelled", "CancelledError", "another attempt has won")
+                self.abort_execution(execution, failure)
+                return True
+        return False
+
     def submit_batch(self, executions: Iterator[ExecutionT]) -> int:
         """Give a prefix of `executions` to one idle executor, and return its length."""
         if (first_execution := next(executions, None)) is None:
@@ -202,7 +219,7 @@ class ExecutorPool(Generic[ExecutionT]):
             replies = []
             executor.kill()
         last_execution = self._executions[executor] = batch.pop(len(replies))
-        last_execution.executor = executor
+        last_execution.executor, last_execution.function_started_at = executor, time.monotonic()
         if last_execution.abort_failure is None:
             self._listener.handle_batch_end(last_execution)
         else:
@@ -262,6 +279,8 @@ class ExecutorPool(Generic[ExecutionT]):
                 code.evicted_key = next(iter(cached_functions))
                 del cached_functions[code.evicted_key]
         cached_functions[key] = True
+        if template.is_speculative and executor.child_confirmations:
+            executor.child_confirmations.listen_for_new_files()
         sources, execution.inputs = execution.inputs, ()
         input_count = len(spec.inputs)
         return ExecuteTask(
@@ -270,7 +289,7 @@ class ExecutorPool(Generic[ExecutionT]):
             spec.arguments,
             [*sources[:input_count]],
             [*sources[input_count:], *(execution.listed_literals if code else ())],
-            template.timeout_s is not None,
+            False,
             spec.expected_digest,
             spec.run_id,
             template.requires_isolation,
@@ -285,6 +304,7 @@ class ExecutorPool(Generic[ExecutionT]):
             spec.committed_form,
             item_readers=template.item_readers,
             part_bundles=[*execution.part_bundles],
+            is_speculative=bool(template.is_speculative),
         )
 
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:
@@ -292,8 +312,11 @@ class ExecutorPool(Generic[ExecutionT]):
         self._executions[executor] = execution
         request = self._build_request(executor, execution)
         request.destination, execution.sent_at = execution.destination, time.time()
-        executor.send(request)
         template = execution.spec.template
+        request.should_report_start = template.timeout_s is not None or request.is_speculative
+        executor.send(request)
+        if request.is_speculative:
+            execution.function_started_at = time.monotonic() + MAX_UNCOUNTED_LOAD_S
         if template.timeout_s is not None:
             # A timeout replaces the executor, so imports that counted would fail every attempt.
             load_timeout_s = max(template.timeout_s, MIN_TASK_LOAD_TIMEOUT_S)
@@ -330,8 +353,9 @@ class ExecutorPool(Generic[ExecutionT]):
                 self._supply.prepare_template(self._requests.build_request(execution))
             return
         if isinstance(reply, FunctionStarted):
-            assert execution.spec.template.timeout_s is not None
-            self._start_timer(execution, execution.spec.template.timeout_s, "the task")
+            execution.function_started_at = time.monotonic()
+            if (timeout_s := execution.spec.template.timeout_s) is not None:
+                self._start_timer(execution, timeout_s, "the task")
             return
         if isinstance(reply, ConfirmRun):
             self._listener.confirm_run(execution, lambda: executor.send(RunConfirmed()))

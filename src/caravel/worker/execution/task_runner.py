@@ -88,6 +88,8 @@ class TaskRunner:
         self.export_outputs = self._store.export_outputs
         self.is_awaiting_executor = self._pool.is_awaiting_executor
         self.cancel_start = self._pool.cancel_start
+        self.get_function_time_s = self._pool.get_function_time_s
+        self.stop_task = self._pool.stop_task
         self.list_running_logs = self._pool.list_running_logs
         self._packages = InstalledPackages()
         cache = settings.package_cache

@@ -47,6 +47,7 @@ class Dispatcher:
     """Implements `RunnerListener`. It calls `on_change` after each event of the runner."""
 
     check_ownership: Callable[[TaskSpec, Callable[[bool], None]], None]  # The scheduler sets it.
+    confirm_attempt: Callable[[TaskSpec, Callable[[bool], None]], None]  # Likewise.
 
     def __init__(
         self,
@@ -229,7 +230,10 @@ class Dispatcher:
                 self._state.set_task_state(task, ABSENT)
             on_answer(is_owner)
 
-        self.check_ownership(spec, handle_answer)
+        if spec.template.is_speculative:
+            self.confirm_attempt(spec, handle_answer)
+        else:
+            self.check_ownership(spec, handle_answer)
 
     def handle_link_idle(self) -> None:
         self._state.link_idle_at = 0.0

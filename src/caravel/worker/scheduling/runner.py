@@ -27,7 +27,7 @@ class RunnerListener(Protocol):
         """
 
     def confirm_run(self, spec: TaskSpec, on_answer: Callable[[bool], None]) -> None:
-        """Tell `on_answer` whether this worker owns `spec`, by the reply to a later heartbeat.
+        """Tell `on_answer` whether this worker owns `spec`, by the reply to a later request.
 
         If it does not, the scheduler has dropped the task, and the runner must stop it.
         """
@@ -78,6 +78,12 @@ class Runner(Protocol):
 
     def cancel_start(self, spec: TaskSpec) -> None:
         """Undo `execute_task` for a task that awaits an executor, with no event."""
+
+    def get_function_time_s(self, spec: TaskSpec) -> float:
+        """Return for how long the function of a `speculative` task has been running, or 0."""
+
+    def stop_task(self, spec: TaskSpec) -> bool:
+        """Undo `execute_task`, with no event. Return False if it is too late for that."""
 
     def execute_batch(self, specs: Iterator[TaskSpec]) -> int:
         """Run a prefix of `specs` in one free slot, in order, and return its length.

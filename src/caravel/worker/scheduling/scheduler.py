@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.late_attempt_messages import StopAttempt
 from caravel.protocol.recovery_messages import ListOutputs, StoredOutputs, UpdateLineageCopies
 from caravel.protocol.tasks import OutputReference, TaskOutput
 from caravel.protocol.worker_messages import (
@@ -27,6 +28,7 @@ from caravel.worker.scheduling.hand_overs import HandOvers
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S, HeartbeatExchange
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.installs import Installer, PackageInstalls
+from caravel.worker.scheduling.late_attempts import LateAttemptReporter
 from caravel.worker.scheduling.late_starts import LateStarts
 from caravel.worker.scheduling.loads import LoadReporter
 from caravel.worker.scheduling.moves import TaskMover
@@ -59,6 +61,8 @@ class Scheduler:
         commands = self._commands = CommandSender(host, self._loads)
         self.dispatcher = Dispatcher(state, host, runner, commands, self.placer, self._advance)
         self._late_starts = LateStarts(state, host, runner, mover)
+        self._late_attempts = LateAttemptReporter(state, host, runner, commands, self.placer)
+        self.dispatcher.confirm_attempt = self._late_attempts.confirm_attempt
         self._resource_mover = ResourceMover(state, host, self.placer)
         self._host = host
         self._runner = runner
@@ -116,6 +120,8 @@ class Scheduler:
                 self._loads.send_load(shard_index)
         elif type(message) is PreparedPeers:
             self._late_starts.handle_peers(message)
+        elif type(message) is StopAttempt:
+            self._late_attempts.stop_attempt(message)
         elif type(message) is ResourcePeers:
             self._resource_mover.handle_peers(message)
             self._loads.send_load(shard_index)
@@ -142,6 +148,7 @@ class Scheduler:
         self.dispatcher.restores.probe_holders()
         self._heartbeats.send_due_heartbeats()
         self._late_starts.request_peers()
+        self._late_attempts.report_attempts()
         self._resource_mover.request_peers()
         self._advance()
 

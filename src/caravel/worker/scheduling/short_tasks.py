@@ -79,7 +79,7 @@ class ShortTaskBatcher:
             and task.cpu_count == 1
             and not spec.template.memory_size
             and task.state is not FETCHING
-            and not (spec.must_claim_start or spec.is_isolated)
+            and not (spec.must_claim_start or spec.is_isolated or spec.second_attempt_limit_s)
         )
 
     def _resume_start(self) -> None:
