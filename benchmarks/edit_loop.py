@@ -75,12 +75,13 @@ def measure_case(
             measure("edit", lambda: compute_total(1, reuse=run)).get_info().reused_count
             == 2 * count
         )
-        # A run with a key is on shard 0, so it copies the outputs of a run on another shard.
+        # A shard-local key selects shard 0, which copies the outputs of a run on another shard.
         while (tiles_run := client.submit(build_tiles(count, size))).id.startswith("00"):
             tiles_run.cancel()
         tiles_run.wait()
         measure("get_output", compute_from_outputs)
-        measure("other_shard", lambda: compute_from_outputs(idempotency_key=tiles_run.id))
+        key = f"shard-local:{tiles_run.id}"
+        measure("other_shard", lambda: compute_from_outputs(idempotency_key=key))
         measure("via_client", lambda: compute_total(0, tiles_run.result()))
         measure("result", tiles_run.result)
         assert measure("iter", lambda: sum(1 for _ in tiles_run.iter_completed())) == count

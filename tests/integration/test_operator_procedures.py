@@ -109,7 +109,7 @@ def test_shards_are_added_once_and_in_order(shell):
 def test_address_list_with_a_majority_of_other_shards_reaches_its_own():
     with caravel.LocalCluster(workers=0, shards=3, replicas=1) as cluster:
         with cluster.connect() as client:
-            run_id = submit_sum(client, idempotency_key="key").id  # A key selects shard 0.
+            run_id = submit_sum(client, idempotency_key="shard-local:key").id  # On shard 0.
         config = load_cluster_config(cluster.cluster_file)
         config.shards[0] = [config.shards[1][0], config.shards[2][0], config.shards[0][0]]
         with caravel.Client(config) as client:

@@ -8,6 +8,7 @@ from caravel.client.submission import submit_compiled_graph
 from caravel.graph.compiler import compile_outputs
 from caravel.protocol.errors import StaleReceiptsError
 from caravel.protocol.tasks import BlobReceipt
+from caravel.transport.credentials import create_node_credentials
 
 
 class ScriptedRouter:
@@ -15,6 +16,7 @@ class ScriptedRouter:
 
     def __init__(self, errors=(), leaderless_shards=()):
         self.client_id = b"client"
+        self.credentials, self.shards = create_node_credentials(), [["host:1"]]
         self.blob_client = self
         self.errors = list(errors)
         self.leaderless_shards = leaderless_shards

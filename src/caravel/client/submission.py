@@ -10,13 +10,14 @@ from typing import Any
 from caravel.client.deadline import Deadline
 from caravel.client.options import SubmitOptions
 from caravel.client.pools import report_unknown_pool
-from caravel.client.router import ShardRouter
+from caravel.client.router import SHARD_MAP_TIMEOUT_S, ShardRouter
 from caravel.graph.compiler import CompiledGraph
 from caravel.protocol.client_messages import FindKeyedRun, RerunReason, RetryRun, SubmitRun
 from caravel.protocol.errors import (
     ClusterOverloadedError,
     ClusterUnavailableError,
     IdempotencyKeyError,
+    KeyMovedError,
     StaleReceiptsError,
     build_key_error,
 )
@@ -26,20 +27,20 @@ from caravel.protocol.identifiers import (
     generate_run_id,
     get_shard_index,
 )
+from caravel.protocol.key_buckets import select_key_shard
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.run_data_messages import RunImports, list_stored_imports
-from caravel.protocol.shard_map import IDEMPOTENCY_SHARD_INDEX
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.distributions import describe_used_versions
 from caravel.store_client.connection import get_new_run_id
+from caravel.store_client.key_requests import MIN_REPLY_TIME_S, call_key_owner
 
 STALE_RECEIPTS_DELAY_S = 0.05
-# With less time left for the reply, a resend would turn a definite refusal into an unknown outcome.
-MIN_REPLY_TIME_S = 0.5
 
 _ShardWaiter = Callable[[int], Coroutine[Any, Any, None]]  # Takes a shard index.
+_KeyedRun = tuple[RunId, bytes] | None  # The reply to `FindKeyedRun`.
 
 
 async def find_keyed_run(
@@ -48,13 +49,7 @@ async def find_keyed_run(
     """Return the run that `options` repeats, or raise if its key belongs to another graph."""
     if (key := options.idempotency_key) is None:
         return None
-    request, reply_type = FindKeyedRun(key, options.user), tuple[RunId, bytes] | None
-    try:
-        reply = await router.call(
-            IDEMPOTENCY_SHARD_INDEX, request, reply_type, deadline.remaining_s
-        )
-    except ClusterUnavailableError as error:
-        raise _build_unsaved_error(error) from None
+    _, reply = await _ask_key_owner(router, options, key, deadline)
     if reply is None:
         return None
     run_id, fingerprint = reply
@@ -63,6 +58,36 @@ async def find_keyed_run(
     ):
         raise build_key_error(run_id, key)
     return RunId(run_id)
+
+
+async def _ask_key_owner(
+    router: ShardRouter, options: SubmitOptions, key: str, deadline: Deadline
+) -> tuple[int, _KeyedRun]:
+    """Return the index of the shard that owns `key`, and its reply."""
+
+    async def call_shard(shard_index: int) -> tuple[int, _KeyedRun]:
+        request = FindKeyedRun(key, options.user)
+        if shard_index >= len(router.shards):
+            await router.refresh_shard_map(
+                min(SHARD_MAP_TIMEOUT_S, deadline.remaining_s), allow_partial=True
+            )
+        if shard_index >= len(router.shards):
+            raise ClusterUnavailableError(
+                f"shard={shard_index} records the idempotency_key, and no shard lists it; "
+                f"run `caravel shard add --shard {shard_index}` with its cluster file"
+            )
+        return shard_index, await router.call(shard_index, request, _KeyedRun, deadline.remaining_s)
+
+    try:
+        first_index = _select_key_shard(router, options, key)
+        return await call_key_owner(call_shard, first_index, deadline.remaining_s)
+    except ClusterUnavailableError as error:
+        raise _build_unsaved_error(error) from None
+
+
+def _select_key_shard(router: ShardRouter, options: SubmitOptions, key: str) -> int:
+    user = options.user or router.credentials.principal.name
+    return select_key_shard(user, key, len(router.shards))
 
 
 async def submit_compiled_graph(
@@ -75,7 +100,7 @@ async def submit_compiled_graph(
 ) -> tuple[RunId, bool]:
     """Return the run's ID, and whether an earlier submission with the same key created it."""
     deadline = deadline or Deadline(options.timeout)
-    fixed_index = _select_fixed_shard(options, imports)
+    fixed_index = _select_fixed_shard(router, options, imports)
     may_move = options.idempotency_key is None
     shard_index, receipts = await _prepare_shard(router, graph, fixed_index, may_move, deadline)
     # From here on the request may reach a leader, so only a refusal changes the shard or the ID.
@@ -111,6 +136,12 @@ async def submit_compiled_graph(
             if keyed_run_id := await find_keyed_run(router, options, deadline):
                 return keyed_run_id, True
             raise
+        except KeyMovedError:
+            key = options.idempotency_key or ""
+            owner_index, _ = await _ask_key_owner(router, options, key, deadline)
+            shard_index, request.receipts = await _prepare_shard(
+                router, graph, owner_index, may_move, deadline
+            )
         except StaleReceiptsError as error:
             if deadline.remaining_s < MIN_REPLY_TIME_S:
                 raise _build_unsaved_error(error) from None
@@ -134,10 +165,12 @@ async def submit_compiled_graph(
         request.run_id = generate_run_id(shard_index)
 
 
-def _select_fixed_shard(options: SubmitOptions, imports: RunImports | None) -> int | None:
+def _select_fixed_shard(
+    router: ShardRouter, options: SubmitOptions, imports: RunImports | None
+) -> int | None:
     """A run goes to the shard with most bytes of its `imports`, which then need no copy."""
     if options.idempotency_key is not None:
-        return IDEMPOTENCY_SHARD_INDEX
+        return _select_key_shard(router, options, options.idempotency_key)
     sizes = collections.Counter[int]()
     for output in list_stored_imports(imports.list_outputs()).values() if imports else ():
         stripe_count = len(output.reference.list_blob_ids(output.run_id))  # Each lists the output.

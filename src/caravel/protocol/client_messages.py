@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.key_buckets import TakeKeys
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.membership import MemberChange, Membership
 from caravel.protocol.plan import Plan
@@ -372,7 +373,7 @@ class FindKeyedRun(Message):
 
 
 class ReserveKey(Message):
-    """Records on shard 0 the key of a retry that another shard is about to save. Returns None."""
+    """Records on its owner the key of a retry that a shard is about to save. Returns None."""
 
     user: str
     idempotency_key: str
@@ -513,6 +514,7 @@ RequestBody = (
     | RetryRun
     | FindKeyedRun
     | ReserveKey
+    | TakeKeys
     | WithdrawRun
     | WatchRun
     | ListRuns

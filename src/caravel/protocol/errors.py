@@ -114,6 +114,18 @@ def build_key_error(run_id: str, key: str) -> IdempotencyKeyError:
     )
 
 
+class KeyMovedError(CaravelError):
+    """This shard does not own the idempotency key, so nothing was saved. Ask `shard_index`."""
+
+    @classmethod
+    def build(cls, shard_index: int, key: str) -> "KeyMovedError":
+        return cls(f"shard_index={shard_index} is to be asked about idempotency_key={key!r}")
+
+    @property
+    def shard_index(self) -> int:
+        return int(str(self).removeprefix("shard_index=").partition(" ")[0])
+
+
 class StorageFullError(CaravelError):
     """An object fits neither in a worker's memory nor on its disk."""
 

@@ -41,6 +41,7 @@ class Acknowledgement(Message):
     """Shows the sender that it still reaches the shard's leader."""
 
     shard_count: int | None = None  # Of that leader's shard map, in the reply to `AddressReport`.
+    has_key_fence: bool = False  # Likewise: it has fenced the buckets that move to the reporter.
 
 
 LeaderMessage = BacklogReport | AddressReport | CheckPins | ObsoletePins

@@ -4,9 +4,6 @@ from collections.abc import Container
 
 from caravel.protocol.structs import Message
 
-# The only shard on which all clients agree, whichever version of the shard map each has.
-IDEMPOTENCY_SHARD_INDEX = 0
-
 # The `address_version` and the membership version at which a shard had its addresses.
 ShardVersion = tuple[int, int]
 

@@ -13,6 +13,7 @@ from caravel.protocol.client_messages import (
 )
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.key_buckets import KeyRow
 from caravel.protocol.plan import Plan
 from caravel.protocol.resources import Resources
 from caravel.protocol.run_data_messages import RunImports
@@ -80,6 +81,22 @@ class JoinParts(Message):
     """Applies the operation of the preceding `OperationPart` commands."""
 
 
+class FenceKeys(Message):
+    """The source refuses new idempotency keys of the buckets that move to the target."""
+
+    source_index: int
+    target_index: int
+
+
+class AddKeys(Message):
+    """Keys of those buckets. With the last ones, the target becomes their owner."""
+
+    source_index: int
+    target_index: int
+    rows: list[KeyRow]
+    is_last: bool
+
+
 ClientOperation = (
     AddRun
     | AddRetry
@@ -91,6 +108,8 @@ ClientOperation = (
     | JoinParts
     | ReserveKey
     | AddPin
+    | FenceKeys
+    | AddKeys
 )
 Outcome = RunId | CaravelError | None
 

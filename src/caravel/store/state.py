@@ -25,6 +25,7 @@ from caravel.protocol.errors import (
     build_key_error,
 )
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.key_buckets import WITHDRAWN_USER
 from caravel.protocol.resources import Resources, has_resources
 from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.shard_map import ShardVersion
@@ -33,6 +34,7 @@ from caravel.protocol.worker_messages import CommitTask, StoreToWorker, TaskComm
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.commands import (
     AbandonDeclinedTask,
+    AddKeys,
     AddPin,
     AddRetry,
     AddRun,
@@ -42,6 +44,7 @@ from caravel.store.commands import (
     ClientCommand,
     ClientOperation,
     DisownTasks,
+    FenceKeys,
     JoinParts,
     OperationPart,
     Outcome,
@@ -52,6 +55,7 @@ from caravel.store.commands import (
     decode_joined_operation,
 )
 from caravel.store.history.run_history import HistoryState, RunHistory
+from caravel.store.key_ownership import KeyMove, KeyOwnership
 from caravel.store.run_capture import RunCapture
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.needs import disown_tasks
@@ -63,8 +67,6 @@ from caravel.store.runs.table import RunTable, RunTableSnapshot
 # Workers ask about a finished run in their next heartbeat, so a few seconds of runs suffice.
 MAX_RECENTLY_FINISHED_COUNT = 4096
 MAX_RECENTLY_FINISHED_AGE_S = 30.0
-# The history holds each withdrawn run ID as an idempotency key of this name, which no user has.
-_WITHDRAWN_USER = ""
 
 
 class ShardSnapshot(Record):
@@ -79,6 +81,8 @@ class ShardSnapshot(Record):
     operation_parts: list[bytes] = msgspec.field(default_factory=list)
     pool_capacities: dict[str, list[tuple[int, int]]] = msgspec.field(default_factory=dict)
     pool_resources: dict[str, Resources] = msgspec.field(default_factory=dict)
+    fenced_key_moves: list[KeyMove] = msgspec.field(default_factory=list)
+    received_key_moves: list[KeyMove] = msgspec.field(default_factory=list)
 
 
 @dataclasses.dataclass(slots=True)
@@ -119,6 +123,7 @@ class ShardState:
         for index, version in snapshot.shard_versions.items():
             self.shard_entries[index].version = version
         self.change_index = snapshot.change_index
+        self.keys = KeyOwnership(snapshot.fenced_key_moves, snapshot.received_key_moves)
         self._operation_parts = list(snapshot.operation_parts)
         # By pool, the (slot_count, memory_limit) of each worker that no earlier one had covered.
         self.pool_capacities = dict(snapshot.pool_capacities)
@@ -139,6 +144,8 @@ class ShardState:
             list(self._operation_parts),
             dict(self.pool_capacities),
             pool_resources=dict(self.pool_resources),
+            fenced_key_moves=sorted(self.keys.fenced_moves),
+            received_key_moves=sorted(self.keys.received_moves),
         )
 
     def capture_snapshot(self) -> Awaitable[ShardSnapshot]:
@@ -273,6 +280,10 @@ class ShardState:
                 return self._withdraw_run(run_id)
             case ReserveKey():
                 return self._reserve_key(operation)
+            case FenceKeys(source_index, target_index):
+                self.keys.fenced_moves.add((source_index, target_index))
+            case AddKeys():
+                self._add_received_keys(operation)
             case AddPin():
                 return self._add_pin(operation)
             case DeleteRun(run_id):
@@ -334,12 +345,21 @@ class ShardState:
 
     def _reserve_key(self, operation: ReserveKey) -> Outcome:
         user, key, fingerprint = operation.user, operation.idempotency_key, operation.fingerprint
+        if error := self.keys.find_fence(user, key):
+            return error
         if (keyed_run := self.history.get_keyed_run(self.change_index, user, key)) is None:
             index = self._advance_change_index()
             self.history.add_key(index, user, key, operation.run_id, fingerprint)
         elif keyed_run[1] != fingerprint:
             return build_key_error(keyed_run[0], key)
         return None
+
+    def _add_received_keys(self, operation: AddKeys) -> None:
+        for row in operation.rows:
+            if self.history.get_keyed_run(self.change_index, *row[:2]) is None:
+                self.history.add_key(self._advance_change_index(), *row)
+        if operation.is_last:
+            self.keys.received_moves.add((operation.source_index, operation.target_index))
 
     def _add_pin(self, operation: AddPin) -> Outcome:
         pin_id, blob_id = operation.pin_id, resolve_blob_id(operation.pin_id)
@@ -362,11 +382,11 @@ class ShardState:
         if self.is_saved(run_id):
             return run_id
         if not self._is_withdrawn(run_id):
-            self.history.add_key(self._advance_change_index(), _WITHDRAWN_USER, run_id, run_id, b"")
+            self.history.add_key(self._advance_change_index(), WITHDRAWN_USER, run_id, run_id, b"")
         return None
 
     def _is_withdrawn(self, run_id: RunId) -> bool:
-        return self.history.get_keyed_run(self.change_index, _WITHDRAWN_USER, run_id) is not None
+        return self.history.get_keyed_run(self.change_index, WITHDRAWN_USER, run_id) is not None
 
     def _delete_run(self, run_id: RunId) -> Outcome:
         if run_id in self.table.runs:
@@ -385,6 +405,8 @@ class ShardState:
             return RunStateError(f"run_id={header.run_id} was not saved: its client withdrew it")
         if key is None:
             return None
+        if error := self.keys.find_fence(header.user, key):
+            return error
         if (keyed_run := self.history.get_keyed_run(self.change_index, header.user, key)) is None:
             return None
         run_id, first_fingerprint = keyed_run

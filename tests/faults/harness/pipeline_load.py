@@ -112,7 +112,7 @@ class PipelineLoad(Load):
     def _complete_run(self, client, generator, pipeline, method, sources):
         """Return the final run, or None if it was not saved."""
         key = pipeline.key if method in ("new", "get_output") else secrets.token_hex(6)
-        # A key puts the run on shard 0, which must then copy the outputs of other shards' runs.
+        # A key selects the run's shard, which must then copy the outputs of other shards' runs.
         idempotency_key = key if generator.random() < 0.25 else None
         record = client.submit_pipeline(key, pipeline, method, sources, idempotency_key)
         run = PipelineRun(key, record.get("run_id") or record.get("possible_run_id"), pipeline)

@@ -68,9 +68,11 @@ def main():
         shutil.rmtree(cluster.directory / "store-0-2")
         cluster.run_command("shard", "replace", "--shard=0", "--replica=2", wrong_address)
         with caravel.connect(cluster.cluster_file) as client:
-            # A key selects shard 0.
+            # Such a key selects shard 0.
             runs = [
-                client.submit(create_bytes.bind(OUTPUT_SIZE), idempotency_key=f"key-{index}")
+                client.submit(
+                    create_bytes.bind(OUTPUT_SIZE), idempotency_key=f"shard-local:{index}"
+                )
                 for index in range(RUN_COUNT)
             ]
             for run in runs:

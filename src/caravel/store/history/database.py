@@ -13,6 +13,7 @@ from typing import Any, Literal
 from caravel.protocol.client_messages import ListRuns, RunInfo
 from caravel.protocol.errors import CorruptStateError
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId, compute_digest
+from caravel.protocol.key_buckets import KeyRow
 from caravel.protocol.limits import KIB, MIB
 from caravel.protocol.usage_messages import ListUsage, RunUsage, UserUsage
 from caravel.store.history import pin_table, usage_tables
@@ -412,6 +413,14 @@ def read_keyed_run(
     )
     rows = select_mirrored(connection, statement, (user, key, max_index))
     return rows[0] if rows else None
+
+
+def read_keys(connection: sqlite3.Connection, after: tuple[str, str], limit: int) -> list[KeyRow]:
+    statement = (
+        "SELECT user, key, run_id, fingerprint FROM idempotency_keys {idempotency_keys} "
+        "WHERE (user, key) > (?1, ?2) ORDER BY user, key LIMIT ?3"
+    )
+    return select_mirrored(connection, statement, (*after, limit))
 
 
 def read_detail(

@@ -21,6 +21,7 @@ from caravel.protocol.blob_pins import PinId, resolve_blob_id
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, CorruptStateError
 from caravel.protocol.identifiers import BlobId, RunId
+from caravel.protocol.key_buckets import KeyRow
 from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, UserUsage
 from caravel.raft.background import abort_process
 from caravel.raft.state_machine import ExportedFile
@@ -379,6 +380,14 @@ class RunHistory:
                 return changes.keys[user, key][::2]
         with self._abort_on_corruption():
             return database.read_keyed_run(self._loop_connection, user, key, change_index)
+
+    async def list_keys(self, after: tuple[str, str], limit: int) -> list[KeyRow]:
+        """Return the idempotency keys that follow the user and the key `after`, in order."""
+        await self.sync_before_read()
+        with self._abort_on_corruption():
+            return await asyncio.get_running_loop().run_in_executor(
+                self._reader, database.read_keys, self._read_connection, after, limit
+            )
 
     async def read_detail(self, run_id: RunId, column: DetailColumn) -> bytes | None:
         """Return the encoded result or the archive of a finished run."""

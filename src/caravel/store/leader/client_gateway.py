@@ -11,6 +11,7 @@ import msgspec
 from caravel.protocol import client_messages as messages
 from caravel.protocol import errors, limits
 from caravel.protocol.identifiers import WorkerId, get_worker_address
+from caravel.protocol.key_buckets import TakeKeys
 from caravel.protocol.pages import take_page
 from caravel.protocol.run_data_messages import (
     FollowLogs,
@@ -230,7 +231,10 @@ class ClientGateway:
                 await self._batcher.execute_operation(body)
             case messages.ReserveKey():
                 require_node(principal, "reserve an idempotency key")
-                await self._batcher.execute_operation(body)
+                await self._submissions.key_transfers.record_reservation(body)
+            case TakeKeys():
+                require_node(principal, "move idempotency keys")
+                return await self._submissions.key_transfers.give_keys(body)
             case messages.PutUser():
                 require_admin(principal, "manage users")
                 await self._batcher.execute_operation(body)

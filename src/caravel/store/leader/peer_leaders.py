@@ -27,6 +27,7 @@ class PeerLeaders:
     ) -> None:
         self.on_message: Callable[[LeaderMessage], None]
         self.on_acknowledgement: Callable[[int, Acknowledgement], None]
+        self.has_key_fence: Callable[[int], bool]
         self._shard_index = shard_index
         self._credentials = credentials
         self._get_shards = get_shards
@@ -34,8 +35,11 @@ class PeerLeaders:
 
     def accept_connection(self, connection: Connection) -> None:
         def handle_message(message: LeaderMessage) -> None:
-            shard_count = len(self._get_shards()) if type(message) is AddressReport else None
-            connection.send(Acknowledgement(shard_count))
+            reply = Acknowledgement()
+            if type(message) is AddressReport:
+                reply.shard_count = len(self._get_shards())
+                reply.has_key_fence = self.has_key_fence(message.shard_index)
+            connection.send(reply)
             self.on_message(message)
 
         connection.on_message = handle_message
@@ -56,11 +60,13 @@ class PeerLeaders:
 
     async def call_shard(self, shard_index: int, body: RequestBody) -> None:
         """Send a client's request, which unlike a message is repeated until it is answered."""
-        addresses = self._get_shards()[shard_index]
-        with contextlib.closing(
-            ShardConnection(addresses, self._credentials, shard_index=shard_index)
-        ) as connection:
+        with contextlib.closing(self.connect_shard(shard_index)) as connection:
             await connection.call(body, None, REQUEST_TIMEOUT_S)
+
+    def connect_shard(self, shard_index: int) -> ShardConnection:
+        """The caller closes the connection."""
+        addresses = self._get_shards()[shard_index]
+        return ShardConnection(addresses, self._credentials, shard_index=shard_index)
 
     def close(self) -> None:
         for link in self._links.values():

@@ -9,7 +9,12 @@ from collections.abc import Callable
 from pathlib import Path
 
 from caravel.protocol.blob_messages import DiskSpace
-from caravel.protocol.leader_messages import AddressReport, BacklogReport, LeaderMessage
+from caravel.protocol.leader_messages import (
+    Acknowledgement,
+    AddressReport,
+    BacklogReport,
+    LeaderMessage,
+)
 from caravel.protocol.limits import KIB
 from caravel.protocol.shard_map import ShardMap
 from caravel.raft.node import RaftNode
@@ -21,6 +26,7 @@ from caravel.store.leader.client_gateway import ClientGateway
 from caravel.store.leader.disk_monitor import DiskMonitor
 from caravel.store.leader.disk_watchdog import DiskWatchdog
 from caravel.store.leader.final_failures import FinalFailures
+from caravel.store.leader.key_transfers import KeyTransfers
 from caravel.store.leader.output_imports import OutputCopier
 from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.submissions import RunSubmissions
@@ -61,7 +67,9 @@ class LeaderService:
         self._addresses = AddressExchange(
             shard_index, build_shard_map, self.peers.broadcast_message, self.batcher.add_operation
         )
-        self.peers.on_acknowledgement = self._addresses.handle_acknowledgement
+        self._keys = KeyTransfers(shard_index, state, self.batcher, self.peers, get_shards)
+        self.peers.has_key_fence = self._keys.has_fence
+        self.peers.on_acknowledgement = self._handle_acknowledgement
         self._pins = PinExchange(
             shard_index, state, self.peers.send_message, self.batcher.add_command, random.Random()
         )
@@ -100,7 +108,7 @@ class LeaderService:
             shard_index, state, lambda: BlobClient(get_shards(), raft.credentials)
         )
         submissions = RunSubmissions(
-            shard_index, state, raft, self.batcher, registry, self.admission, copier, self.peers
+            shard_index, state, raft, self.batcher, registry, self.admission, copier, self._keys
         )
         self.clients = ClientGateway(state, raft, self.batcher, self.workers, submissions)
         self.clients.queries.is_refusing_uploads = self._disks.is_refusing_uploads
@@ -127,6 +135,7 @@ class LeaderService:
         self._failures.close()
         self.batcher.close()
         self.clients.close()
+        self._keys.close()
         self.peers.close()
 
     def _transfer_leadership(self) -> None:
@@ -158,6 +167,10 @@ class LeaderService:
             self.workers.hints.backlogs.apply_report(message)
         else:
             self._pins.handle_message(message)
+
+    def _handle_acknowledgement(self, shard_index: int, reply: Acknowledgement) -> None:
+        self._addresses.handle_acknowledgement(shard_index, reply)
+        self._keys.handle_acknowledgement(shard_index, reply)
 
     def _exchange_backlogs(self) -> None:
         if (now := time.monotonic()) < self._next_report_time:

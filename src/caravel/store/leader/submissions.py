@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import itertools
 import time
 import zlib
 from collections.abc import Awaitable, Callable
@@ -20,13 +21,14 @@ from caravel.protocol.client_messages import (
 )
 from caravel.protocol.errors import (
     CaravelError,
-    ClusterUnavailableError,
     GraphTooLargeError,
     IncompatibleVersionError,
     InvalidArgumentError,
+    KeyMovedError,
     RunStateError,
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
+from caravel.protocol.key_buckets import build_retry_key
 from caravel.protocol.package_locks import MAX_LOCK_LENGTH, find_lock_conflict, parse_requirements
 from caravel.protocol.package_versions import (
     find_changed_package,
@@ -40,7 +42,6 @@ from caravel.protocol.plan_validation import validate_plan
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.run_data_limits import MAX_RERUN_REASON_COUNT
 from caravel.protocol.run_data_messages import RunImports
-from caravel.protocol.shard_map import IDEMPOTENCY_SHARD_INDEX
 from caravel.protocol.usage_messages import ListUsage
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.raft.node import RaftNode
@@ -48,6 +49,7 @@ from caravel.store.commands import AddRetry, AddRun
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.command_checks import MAX_OPERATION_SIZE
+from caravel.store.leader.key_transfers import KeyTransfers
 from caravel.store.leader.need_checks import check_needs
 from caravel.store.leader.output_imports import OutputCopier, validate_imports
 from caravel.store.leader.package_selection import (
@@ -55,7 +57,6 @@ from caravel.store.leader.package_selection import (
     find_changed_requirement,
     select_run_versions,
 )
-from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.pool_packages import index_templates, list_selected_workers
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
@@ -87,9 +88,9 @@ class RunSubmissions:
         registry: WorkerRegistry,
         admission: AdmissionControl,
         copier: OutputCopier,
-        peers: PeerLeaders,
+        key_transfers: KeyTransfers,
     ) -> None:
-        self._peers = peers
+        self.key_transfers = key_transfers
         self._shard_index = shard_index
         self._state = state
         self._raft = raft
@@ -168,6 +169,9 @@ class RunSubmissions:
                 _check_operation_size(operation, limits.MAX_SUBMISSION_SIZE)
             return operation
 
+        self._check_header(header, key)
+        if key is not None and not self._state.is_saved(header.run_id):
+            await self._require_key_owner(header, key)
         return await self._save_run(header, plan, key, fingerprint, prepare_operation)
 
     async def find_keyed_run(
@@ -176,6 +180,7 @@ class RunSubmissions:
         user, state = request.user or principal.name, self._state
         require_owner(principal, user, "submit")
         await self._raft.confirm_read()
+        state.keys.require_owner(self._shard_index, user, request.idempotency_key)
         return state.history.get_keyed_run(state.change_index, user, request.idempotency_key)
 
     async def find_keyed_retry(self, principal: Principal, request: RetryRun) -> RunId | None:
@@ -189,10 +194,12 @@ class RunSubmissions:
             await state.history.sync_before_read()
             rows, _ = await state.history.read_usage(ListUsage())
             users += [row.user for row in rows]
-        for user in users:
-            keyed_run = state.history.get_keyed_run(state.change_index, user, key)
-            if keyed_run and keyed_run[1] == request.run_id.encode():
-                return keyed_run[0]
+        # Earlier releases stored the key itself, which may also be a reservation without a run.
+        stored_keys = build_retry_key(request.run_id, key), key
+        for user, stored_key in itertools.product(users, stored_keys):
+            row = state.history.get_keyed_run(state.change_index, user, stored_key)
+            if row and row[1] == request.run_id.encode() and state.is_saved(row[0]):
+                return row[0]
         return None
 
     async def withdraw_run(self, request: WithdrawRun) -> bool:
@@ -201,6 +208,7 @@ class RunSubmissions:
 
     async def retry_run(self, principal: Principal, record: RunRecord, request: RetryRun) -> RunId:
         run_id, new_run_id, key = request.run_id, request.new_run_id, request.idempotency_key
+        retry_key = key and build_retry_key(run_id, key)
         fingerprint = run_id.encode()  # The key matches only another retry of the same run.
         require_owner(principal, record.header.user, "retry")
         has_allowed_failures = record.status is RunStatus.COMPLETED and record.task_failures
@@ -241,22 +249,24 @@ class RunSubmissions:
                     discard_computed_outputs, retry_record, change
                 )
             archive = await asyncio.to_thread(zlib.compress, encode_record(retry_record), 1)
-            operation = AddRetry(header, archive, 0, key, fingerprint)
+            operation = AddRetry(header, archive, 0, retry_key, fingerprint)
             _check_operation_size(operation, limits.MAX_SUBMISSION_SIZE)
-            if key is not None and self._shard_index != IDEMPOTENCY_SHARD_INDEX:
-                await self._reserve_key(ReserveKey(header.user, key, new_run_id, fingerprint))
+            if key is not None:
+                reservation = ReserveKey(header.user, key, new_run_id, fingerprint)
+                await self.key_transfers.reserve_key(reservation)
             return operation
 
-        return await self._save_run(header, record.plan, key, fingerprint, prepare_operation)
+        self._check_header(header, key)
+        return await self._save_run(header, record.plan, retry_key, fingerprint, prepare_operation)
 
-    async def _reserve_key(self, request: ReserveKey) -> None:
+    async def _require_key_owner(self, header: RunHeader, key: str) -> None:
+        """The log checks only the fence: a bucket that a shard has received stays received."""
         try:
-            await self._peers.call_shard(IDEMPOTENCY_SHARD_INDEX, request)
-        except ClusterUnavailableError as error:
-            raise ClusterUnavailableError(
-                f"the run was not saved: shard={IDEMPOTENCY_SHARD_INDEX} records every "
-                f"idempotency_key, and {error}"
-            ) from None
+            self._state.keys.require_owner(self._shard_index, header.user, key)
+        except KeyMovedError:
+            await self._raft.confirm_read()  # A later leader may have saved the run.
+            if not self._state.is_saved(header.run_id):
+                raise
 
     async def _save_run(
         self,
@@ -266,7 +276,6 @@ class RunSubmissions:
         fingerprint: bytes,
         prepare_operation: Callable[[], Awaitable[AddRun | AddRetry]],
     ) -> RunId:
-        self._check_header(header, key)
         header.pool_slot_count = self._registry.find_group(header.pool, plan).slot_count
         if len(fingerprint) > MAX_FINGERPRINT_SIZE:
             raise InvalidArgumentError(
