@@ -40,6 +40,7 @@ _LINUX_COMMANDS = {
     "init": "service_commands:initialize_cluster",
     "store": "service_commands:run_store",
     "worker": "service_commands:run_workers",
+    "autoscale": "autoscale_command:run_autoscaler",
     "shard": "shard_commands:shard_group",
     "user": "user_commands:user_group",
 }

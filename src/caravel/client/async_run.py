@@ -82,9 +82,17 @@ class AsyncRun:
         return f"AsyncRun(id={self.id!r})"
 
     async def get_info(self, timeout: float | None = REQUEST_TIMEOUT_S) -> RunInfo:
-        request = WatchRun(self.id, timeout_s=0.0, include_outputs=False)
-        result: RunResult = await self._call(request, RunResult, Deadline(timeout).remaining_s)
-        return result.info
+        timeout_s = Deadline(timeout).remaining_s
+        return (await self.read_state(0.0, timeout_s, include_outputs=False)).info
+
+    async def read_state(
+        self, wait_s: float, timeout_s: float, *, include_outputs: bool
+    ) -> RunResult:
+        """Return when the run is final or after `wait_s`. `read_outputs` can then follow."""
+        request = WatchRun(self.id, wait_s, include_outputs)
+        result: RunResult = await self._call(request, RunResult, timeout_s)
+        self._read_tokens.update(result.read_tokens)
+        return result
 
     async def get_status(self) -> RunStatus:
         return (await self.get_info()).status

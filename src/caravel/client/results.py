@@ -45,6 +45,9 @@ class DownloadedResult(msgspec.Struct, frozen=True):
     def build_value(self) -> Any:
         """Return the outputs in the submitted shape, or raise `RunFailedError`."""
         self.require_success()
+        return self.load_value()
+
+    def load_value(self) -> Any:
         metadata = self.loader.restrict_metadata(self.result.metadata)
         values = list(self._deserialize_outputs(metadata).values())
         return build_result(metadata, values, self.loader.load_value)

@@ -63,13 +63,17 @@ class ValueLoader(msgspec.Struct, frozen=True):
         except ImportError:
             raise
         except Exception as error:
-            raise UntrustedValueError(
-                f"a value of run {self.run_id} of user={self.owner!r} is not plain data "
-                f"({ascii(str(error))[1:-1]:.300}), so loading it could run that user's code. For "
-                "instances of your own classes, import their module first. To trust that user "
-                f"with your account, add {self.owner!r} to the comma-separated names in the "
-                f"environment variable {TRUSTED_USERS_VARIABLE}"
-            ) from None
+            reason = f"{ascii(str(error))[1:-1]:.300}"
+            raise UntrustedValueError(self.describe_refusal(reason)) from None
+
+    def describe_refusal(self, reason: str) -> str:
+        return (
+            f"a value of run {self.run_id} of user={self.owner!r} is not plain data "
+            f"({reason}), so loading it could run that user's code. For "
+            "instances of your own classes, import their module first. To trust that user "
+            f"with your account, add {self.owner!r} to the comma-separated names in the "
+            f"environment variable {TRUSTED_USERS_VARIABLE}"
+        )
 
     def restrict_metadata(self, metadata: bytes) -> bytes:
         """Keep of an untrusted run's definitions only the names of this process's data classes."""

@@ -1,0 +1,1 @@
+"""`caravel autoscale`: starts and drains the workers of one pool."""
