@@ -1,10 +1,14 @@
 """Task functions. A payload depends on every byte of every input, and on their order."""
 
+import os
+import random
 import time
 from collections.abc import Callable
 
 import numpy as np
 import xxhash
+
+STALL_RANGE_S = 5, 20
 
 
 def compute_payload(size: int, seed: int, *inputs: bytes) -> bytes:
@@ -21,12 +25,22 @@ def simulate_task(duration_s: float, size: int, seed: int, *inputs: bytes) -> by
     return payload
 
 
+def stall_randomly() -> None:
+    """Each attempt draws anew, as a read from a bucket would. See `--stall-share`."""
+    if share := os.environ.get("MIX_STALL_SHARE"):
+        generator = random.SystemRandom()
+        if generator.random() < float(share):
+            time.sleep(generator.uniform(*STALL_RANGE_S))
+
+
 def define_step(
     name: str, consume_time: Callable[[float], None] = time.sleep
 ) -> Callable[..., np.ndarray]:
     """Return a function named `name` that is `simulate_task` with an array as its payload."""
 
     def simulate_step(duration_s: float, size: int, seed: int, *inputs: np.ndarray) -> np.ndarray:
+        if not inputs:
+            stall_randomly()
         finish_time = time.monotonic() + duration_s
         [word] = np.frombuffer(compute_payload(8, seed, *inputs), np.uint64)
         payload = np.full(max(size // 8, 1), word)

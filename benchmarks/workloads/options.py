@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import functools
 import math
+import os
 from collections import Counter
 from pathlib import Path
 
@@ -14,7 +15,18 @@ from benchmarks.workloads.mixes import MIXES
 from benchmarks.workloads.scenarios import FLOOD_USER, SCENARIOS
 
 
+def add_stall_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--stall-share",
+        type=float,
+        default=0.0,
+        help="of the attempts of source tasks, which stall for 5 to 20 s; for example 0.002",
+    )
+    parser.add_argument("--speculative", action="store_true", help="Caravel only: the run option")
+
+
 def add_mix_arguments(parser: argparse.ArgumentParser) -> None:
+    add_stall_arguments(parser)
     parser.add_argument("--mix", choices=MIXES, default="caldera")
     parser.add_argument("--scenario", choices=SCENARIOS, help="instead of the mix and its rate")
     parser.add_argument("--rate", type=float, default=15_000, help="offered tasks per second")
@@ -98,6 +110,16 @@ def prepare_arrivals(
             )
             for arrival in arrivals
         ]
+    if options.stall_share:
+        if (
+            options.cpu_bound
+            or options.mix not in ("caldera", "pipelines")
+            or options.engine != "caravel"
+        ):
+            raise SystemExit(
+                "--stall-share needs Caravel, and sleeping steps of caldera or pipelines"
+            )
+        os.environ["MIX_STALL_SHARE"] = str(options.stall_share)  # Clients send it with the tasks.
     version_count = options.code_versions or MIXES[options.mix].code_version_count
     if options.cpu_bound:
         if options.mix == "rasters":

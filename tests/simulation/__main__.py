@@ -14,6 +14,7 @@ from tests.simulation.lineage_scenario import simulate_lineages
 from tests.simulation.lowered_limits import simulate_lowered_limits
 from tests.simulation.pool_scenario import simulate_pools
 from tests.simulation.raft_scenario import simulate_raft
+from tests.simulation.speculation_scenario import simulate_speculation
 from tests.simulation.stripe_scenario import simulate_stripes
 from tests.simulation.system_scenario import simulate_system
 
@@ -25,6 +26,7 @@ SCENARIOS = {
     "limited": functools.partial(simulate_system, is_dynamic=True, has_limits=True),
     "lineages": simulate_lineages,
     "pools": simulate_pools,
+    "speculation": simulate_speculation,
     "stripes": simulate_stripes,
     "failures": simulate_allowed_failures,
 }

@@ -14,6 +14,7 @@ from unittest.mock import patch
 
 from benchmarks.workloads.arrivals import MAX_RUN_SIZE, generate_arrivals
 from benchmarks.workloads.mixes import MIXES
+from benchmarks.workloads.options import add_stall_arguments
 from benchmarks.workloads.shapes import compute_depths
 from tests.simulation import environment
 from tests.simulation.mix.cluster import Cluster
@@ -31,10 +32,12 @@ class RunFigures(NamedTuple):
     slowdown: float
     moved_size: float
     path_times_s: Counter
+    slot_s: float
 
 
 def simulate_mix(options, seed, cluster=None):
     count, cluster, runs = options.workers, cluster or Cluster(seed), []
+    cluster.stall_share, cluster.is_speculative = options.stall_share, options.speculative
     arrivals = generate_arrivals(
         seed,
         options.rate * count,
@@ -74,6 +77,7 @@ def simulate_mix(options, seed, cluster=None):
             (run.finished_at - run.submitted_at + options.client_s) / bound_s,
             sum(copy.received_size for copies in run.copies for copy in copies[1:]),
             measure_critical_path(run, tasks_by_worker, SLOT_COUNT),
+            run.slot_s,
         )
         for name, run, bound_s in runs
     ]
@@ -81,7 +85,12 @@ def simulate_mix(options, seed, cluster=None):
 
 def simulate_seed(options, seed):
     cluster = Cluster(seed)
-    return simulate_mix(options, seed, cluster), cluster.message_counts, cluster.load_totals
+    return (
+        simulate_mix(options, seed, cluster),
+        cluster.message_counts,
+        cluster.load_totals,
+        cluster.attempt_counts,
+    )
 
 
 def describe_messages(task_count, message_counts, load_totals):
@@ -101,7 +110,7 @@ def describe_runs(runs):
     return (
         f"runs={len(runs)} mean={statistics.mean(slowdowns):.2f} "
         f"p50={statistics.median(slowdowns):.2f} p99={slowdowns[int(0.99 * len(runs))]:.2f} "
-        f"mb_per_task={size / 1e6:.2f} "
+        f"mb_per_task={size / 1e6:.2f} slot_s={sum(run.slot_s for run in runs):.0f} "
     ) + " ".join(f"{name}_s={time_s / len(runs):.2f}" for name, time_s in times_s.items())
 
 
@@ -116,6 +125,7 @@ def parse_options(arguments=None):
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--link-mb-per-s", type=float, default=300, help="the mean of the workers")
     parser.add_argument("--client-s", type=float, default=0, help="added to each run's latency")
+    add_stall_arguments(parser)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     return parser.parse_args(arguments)
 
@@ -130,7 +140,9 @@ def main():
     for name in sorted({run.shape_name for run in runs}):
         print(f"{name:18}", describe_runs([run for run in runs if run.shape_name == name]))
     print(f"{'all':18}", describe_runs(runs))
-    totals = [sum(items, Counter()) for items in counters]
+    *totals, attempt_counts = [sum(items, Counter()) for items in counters]
+    if attempt_counts:
+        print(f"{'attempts':18}", *[f"{name}={count}" for name, count in attempt_counts.items()])
     print(f"{'per task':18}", describe_messages(sum(run.task_count for run in runs), *totals))
 
 

@@ -4,12 +4,14 @@ CPUs take no time. There are no faults and no memory limits: `system_scenario` h
 """
 
 import itertools
+import random
 from collections import Counter, defaultdict
 from functools import partial
 from types import SimpleNamespace
 
 from msgspec import msgpack
 
+from benchmarks.workloads.functions import STALL_RANGE_S
 from caravel.protocol.identifiers import generate_run_id
 from caravel.protocol.limits import GIB
 from caravel.protocol.speeds import WorkerSpeed
@@ -116,6 +118,7 @@ class Worker:
         self._copies = defaultdict(dict)  # By run ID, then by task index.
         self._idle_executor_counts = Counter()  # By run ID.
         self._fetches = set()
+        self._executions = {}  # By the `id` of the spec: when its slot and its function started.
         self.scheduler = Scheduler(worker_id, slot_count, MEMORY_LIMIT, self, self)
         measured_rate = link_rate * self._clock.random.lognormvariate(0, RATE_ERROR)
         self.scheduler.state.speed = WorkerSpeed(receive_rate=int(measured_rate))
@@ -206,9 +209,22 @@ class Worker:
         task = run.times[spec.task_index]
         task.started_at, task.executor_s = self._clock.now, delay_s
         task.started_key = self.scheduler.state.runs[spec.run_id].urgency_key
-        self.call_later(delay_s + run.durations_s[spec.task_index], self._finish_task, run, spec)
+        self._executions[id(spec)] = self._clock.now, self._clock.now + delay_s
+        self._cluster.attempt_counts["second"] += bool(spec.second_attempt_limit_s)
+        delay_s += run.durations_s[spec.task_index] + run.draw_stall_s(spec)
+        self.call_later(delay_s, self._finish_task, run, spec)
+
+    def get_function_time_s(self, spec):
+        return max(self._clock.now - self._executions[id(spec)][1], 0.0)
+
+    def stop_task(self, spec):
+        if times := self._executions.pop(id(spec), None):
+            self._cluster.runs[spec.run_id].slot_s += self._clock.now - times[0]
+        return times is not None
 
     def _finish_task(self, run, spec):
+        if not self.stop_task(spec):
+            return
         index, size = spec.task_index, run.sizes[spec.task_index]
         self._idle_executor_counts[spec.run_id] += 1
         run.times[index].finished_at = self._clock.now
@@ -275,7 +291,8 @@ class Cluster:
     """Create and run it within `patch_global_state`."""
 
     def __init__(self, seed):
-        self.clock = Clock(seed)
+        self.clock, self._seed = Clock(seed), seed
+        self.stall_share, self.is_speculative, self.attempt_counts = 0.0, None, Counter()
         self.links, self.store_link = Links(self.clock, PAIR_RATE), Link(1e12)
         self.runs, self.leaders, self.workers = {}, [], {}
         self.message_counts = Counter()  # Between workers and leaders, by type.
@@ -298,6 +315,15 @@ class Cluster:
             totals["spare_count"] += 1
             totals["wrong_count"] += state.free_slot_count <= state.queue.task_count
 
+    def _draw_stall_s(self, run_number, spec):
+        """A run's first attempts get the same stalls, whatever the options."""
+        if spec.inputs or not self.stall_share:
+            return 0.0
+        attempt_key = spec.epoch if spec.second_attempt_limit_s else 0
+        generator = random.Random(f"{self._seed} {run_number} {spec.task_index} {attempt_key}")
+        self.attempt_counts["stalled"] += (is_stalled := generator.random() < self.stall_share)
+        return generator.uniform(*STALL_RANGE_S) * is_stalled
+
     def submit_run(self, shape, durations_s, sizes, function_names, user="user"):
         order = sort_depth_first(shape)
         positions = {index: position for position, index in enumerate(order)}
@@ -310,10 +336,14 @@ class Cluster:
             copies=[[] for _ in order],
             submitted_at=self.clock.now,
             finished_at=None,
+            slot_s=0.0,
+            draw_stall_s=partial(self._draw_stall_s, len(self.runs)),
         )
         run.times = [TaskTimes(run) for _ in order]
         templates = {
-            name: build_template(name, function_blob_id=name.encode())
+            name: build_template(
+                name, function_blob_id=name.encode(), is_speculative=self.is_speculative
+            )
             for name in set(function_names)
         }
         plan = build_plan(run.shape, [templates[function_names[index]] for index in order])

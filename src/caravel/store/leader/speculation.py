@@ -1,6 +1,5 @@
 """Answers workers' requests for second attempts. See journal/second-attempts.md."""
 
-import math
 from collections import defaultdict, deque
 from collections.abc import Callable
 
@@ -25,6 +24,7 @@ BUDGET_SHARE = 0.03  # Of a run's slot time.
 BACKOFF_FACTOR = 4  # Each further second attempt of a task waits this many times as long.
 MAX_SAMPLE_COUNT = 64
 MIN_RUN_SAMPLE_COUNT = 3  # With fewer, the function's durations in all runs count.
+ROUNDING_MARGIN_S = 0.001
 _NO_REQUEST_ID = -1  # A worker takes the result as that of a delegation.
 
 
@@ -116,7 +116,7 @@ class Speculation:
         remaining_count = record.template_task_counts[index] - record.template_commit_counts[index]
         work_s = hints.finished_work_s + (remaining_count * median_s + elapsed_s) * cpu_count
         budget_s = BUDGET_SHARE * work_s
-        affordable_s = math.floor((budget_s - record.second_attempt_slot_s) / cpu_count)
+        affordable_s = (budget_s - record.second_attempt_slot_s) / cpu_count - ROUNDING_MARGIN_S
         worker_id, limit_s = (
             session.registration.worker_id,
             max(late_s, min(elapsed_s, affordable_s)),
