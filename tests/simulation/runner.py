@@ -76,6 +76,10 @@ class SimulatedRunner:
     def is_awaiting_executor(self, spec):
         return False
 
+    def suspend_task(self, spec):
+        """Refuse, as for a task with a socket. `suspension_scenario` has a runner that accepts."""
+        self._worker.process.call_later(0, self.events.handle_suspension, spec, False)
+
     def execute_task(self, spec):
         if not self._has_inputs(spec):
             self._worker.process.call_later(0, self.events.handle_task_interrupted, spec)

@@ -30,6 +30,24 @@ def get_memory_capacity(root: Path = Path("/")) -> int:
     return min(limits)
 
 
+def measure_available_memory(root: Path = Path("/")) -> int:
+    """Return how much more memory the machine and each of this process's cgroups can supply."""
+    sizes = [1024 * _read_statistics(root / "proc/meminfo")["MemAvailable:"]]
+    for directory in _list_cgroup_directories(root, "memory"):
+        names = "memory.max", "memory.current", "memory.limit_in_bytes", "memory.usage_in_bytes"
+        match _read_integers(directory, *names):
+            case [limit, used_size]:
+                statistics = _read_statistics(directory / "memory.stat")
+                cached_size = statistics.get("total_inactive_file", statistics["inactive_file"])
+                sizes.append(limit - used_size + cached_size)
+    return min(sizes)
+
+
+def _read_statistics(path: Path) -> dict[str, int]:
+    rows = map(str.split, path.read_text().splitlines())
+    return {name: int(value) for name, value, *_ in rows}
+
+
 def get_cpu_quota(root: Path = Path("/")) -> float:
     """Return the smallest CPU quota of this process's cgroups in cores, or infinity."""
     quotas = [math.inf]

@@ -96,12 +96,39 @@ class Backlog(Record):
     work_s: float  # Slot time, with their `GroupHint.later_s`.
 
 
+class RunRank(Record):
+    """The fields of `RunSummary` that order runs."""
+
+    user: str
+    priority: int
+    urgency_key: float
+    own_urgency_key: float
+
+
+class SuspensionRequest(Record):
+    """Describes tasks that would take the slots of suspended ones."""
+
+    rank: RunRank
+    duration_s: float
+    memory_size: int
+
+
+class SuspensionOffer(Record):
+    """A long task that a far more urgent one within these limits may suspend, or keep suspended."""
+
+    rank: RunRank
+    slot_count: int  # 0 if it is suspended. A `Backlog` then stands for it.
+    max_duration_s: float
+    max_memory_size: int
+
+
 class MoveRequest(Record):
     """Describes the most urgent run of one shard whose queued tasks could start sooner on peers."""
 
     urgency_key: float
     task_count: int
     max_wait_s: float  # A move gains time only if the peer has a slot within this time.
+    suspension_request: SuspensionRequest | None = None
 
 
 class Load(Message):
@@ -129,6 +156,7 @@ class Load(Message):
     expected_size: int = 0  # Of the inputs that it will fetch, and that `transfer_s` omits.
     # By resource: its running and queued tasks, with units in place of slots. See `project_load`.
     resource_backlogs: dict[str, list[Backlog]] | None = None
+    suspension_offers: list[SuspensionOffer] = []  # See `project_suspensions`.
 
     def estimate_slowness_cost_s(self, duration_s: float) -> float:
         """Return the extra cost of work that takes `duration_s` on the median worker."""

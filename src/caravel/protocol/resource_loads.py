@@ -31,6 +31,7 @@ def project_load(load: Load, available: Resources, need: Need) -> Load:
         move_request=None,
         lanes=[],
         resource_backlogs=None,
+        suspension_offers=[],
     )
 
 

@@ -39,9 +39,11 @@ def estimate_slot_times(load: Load, urgency_key: float, is_owner: bool) -> list[
             later_backlogs.append(backlog)
     if later_backlogs:
         _fill_slots(slot_times_s, later_backlogs, load.reservations_s, age_s + MOVE_LATENCY_S)
-    if not age_s or not slot_times_s[-1]:
-        return slot_times_s
-    # A slot that has become free since the report has probably taken another task.
+    return apply_age(slot_times_s, age_s) if age_s and slot_times_s[-1] else slot_times_s
+
+
+def apply_age(slot_times_s: list[float], age_s: float) -> list[float]:
+    """A slot that has become free since the report has probably taken another task."""
     return [time_s and max(time_s - age_s, age_s / 4) for time_s in slot_times_s]
 
 

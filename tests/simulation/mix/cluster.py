@@ -37,6 +37,7 @@ BATCH_INTERVAL_S = 0.004
 LOG_LATENCY_S = 0.02
 START_DELAY_S = 0.008
 FORK_DELAY_S = 0.03  # If the worker has no idle executor of the run.
+STOP_DELAY_S = 0.002  # Until a task is suspended.
 MEMORY_LIMIT = 8 * GIB
 PAIR_RATE = 2e8  # Bytes per second between two machines.
 RATE_ERROR = 0.1  # The standard deviation of the logarithm of a measured link rate.
@@ -118,6 +119,8 @@ class Worker:
         self._copies = defaultdict(dict)  # By run ID, then by task index.
         self._idle_executor_counts = Counter()  # By run ID.
         self._fetches = set()
+        # By the ID of a spec: when each running task ends, and what each suspended one still needs.
+        self._end_times, self._remaining_times_s = {}, {}
         self._executions = {}  # By the `id` of the spec: when its slot and its function started.
         self.scheduler = Scheduler(worker_id, slot_count, MEMORY_LIMIT, self, self)
         measured_rate = link_rate * self._clock.random.lognormvariate(0, RATE_ERROR)

@@ -20,6 +20,9 @@ class PauseDetector:
         self.status = ProcessStatus(False, 0.0)
         self._stopped_count = 0
 
+    def reset(self) -> None:
+        self._stopped_count = 0
+
     def check_process(self) -> bool:
         """Return whether the process is paused. Call this periodically."""
         previous_status, self.status = self.status, read_process_status(self._pid)

@@ -62,9 +62,12 @@ def build_ownership(
         for run_id, run in state.table.runs.items():
             if run.ownership.is_owner(worker_id):
                 run_ids[run_id] = None
+    for run_id in run_ids:
+        if hints := shard_hints.get_run_hints(run_id):
+            hints.running_work.remove_worker(worker_id)
     for run_id, template_index, elapsed_s in heartbeat.running_times:
         if hints := shard_hints.get_run_hints(run_id):
-            hints.record_running_time(template_index, elapsed_s)
+            hints.record_running_time(worker_id, template_index, elapsed_s)
     remaining_count = MAX_HANDED_OVER_OUTPUT_COUNT if heartbeat.is_draining else 0
     for run_id in run_ids:
         if (hints := shard_hints.get_run_hints(run_id)) is None:

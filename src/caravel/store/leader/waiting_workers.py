@@ -10,14 +10,21 @@ import time
 from collections import defaultdict
 
 from caravel.protocol.limits import LOAD_SAMPLE_SIZE
-from caravel.protocol.placement import MoveRequest
+from caravel.protocol.placement import Load, MoveRequest
 from caravel.protocol.slot_times import estimate_slot_times
+from caravel.protocol.suspensions import project_suspensions
 from caravel.protocol.worker_messages import PeerLoads
 from caravel.store.leader.sessions import WorkerGroup, WorkerSession
 
 # Tasks that would wait longer may move to a slow worker, so a large batch uses all capacity. In a
 # short overload slow workers are the only idle ones, and would get the tasks that end a run.
 MAX_WAIT_FOR_FAST_WORKER_S = 5.0
+
+
+def _project_load(load: Load, request: MoveRequest) -> Load:
+    if load.suspension_offers and request.suspension_request:
+        return project_suspensions(load, request.suspension_request)
+    return load
 
 
 class WaitingWorkers:
@@ -77,9 +84,12 @@ class WaitingWorkers:
         key, loads = request.urgency_key, []
         max_wait_s = session.load_at + request.max_wait_s - time.monotonic()
         for peer in dict.fromkeys(peers):
-            if session.load.is_slow or peer.load.has_no_urgent_backlog(key):
+            if session.load.is_slow or _project_load(peer.load, request).has_no_urgent_backlog(key):
                 for load in session.list_peer_loads([peer]):
-                    if estimate_slot_times(load, key, is_owner=False)[0] < max_wait_s:
+                    if (
+                        estimate_slot_times(_project_load(load, request), key, False)[0]
+                        < max_wait_s
+                    ):
                         loads.append(load)
                         session.group.mark_sampled(peer)
                 if len(loads) >= request.task_count:

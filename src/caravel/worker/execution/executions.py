@@ -37,6 +37,7 @@ class Execution(msgspec.Struct, eq=False):
     ] = ()  # Only an executor that loads the function gets them.
     part_bundles: Sequence[tuple[DataSource, list[int]]] = ()  # See `ExecuteTask`.
     function_started_at: float = math.inf  # Monotonic. See `Runner.get_function_time_s`.
+    suspensions: list[tuple[float, float]] | None = None  # Unix times of each stop and resumption.
 
     def __post_init__(self) -> None:
         template = self.spec.template
@@ -73,6 +74,9 @@ class ExecutionListener(Protocol[ExecutionT_contra]):
 
     def handle_batch_end(self, last_execution: ExecutionT_contra) -> None:
         """The batch's executor continues with `last_execution`. The others' events follow."""
+
+    def handle_suspension(self, execution: ExecutionT_contra, is_suspended: bool) -> None:
+        """See `RunnerListener.handle_suspension`."""
 
     def handle_execution_revoked(self, execution: ExecutionT_contra) -> None: ...
 

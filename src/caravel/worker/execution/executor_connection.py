@@ -55,6 +55,7 @@ class ExecutorConnection(asyncio.Protocol):
         self.log = TaskLog(log_descriptor)
         self.batch_channel = batch_channel
         self.is_killed = False
+        self.is_suspended = False  # Its worker has stopped it, or is about to.
         self.has_first_function = greeting.has_function
         self.has_environment = False
         self.loading_run_id: RunId | None = None  # Of a `LoadFunction` that no task has followed.

@@ -39,7 +39,10 @@ class ExecutorMonitor:
         for executor in list(self._supply.executors):
             if executor.is_killed:
                 continue
-            if executor.idle_since is None:
+            if executor.is_suspended:
+                executor.pause_detector.reset()
+                executor.fork_deadlock_detector.reset()
+            elif executor.idle_since is None:
                 # Most tasks end before their second check, and so cause no system call.
                 if executor.was_checked and executor.pause_detector.check_process():
                     self.report_pause(executor)

@@ -46,6 +46,7 @@ from caravel.worker.execution.executor_connection import ExecutorConnection, Exe
 from caravel.worker.execution.executor_monitor import ExecutorMonitor
 from caravel.worker.execution.executor_orders import ExecutorOrder
 from caravel.worker.execution.executor_supply import ExecutorSupply
+from caravel.worker.execution.executor_suspensions import ExecutorSuspensions
 from caravel.worker.execution.gpu_devices import GpuDevices, count_gpus
 from caravel.worker.execution.spawner_requests import SpawnerRequests
 from caravel.worker.execution.task_timer import TaskTimer
@@ -85,6 +86,7 @@ class ExecutorPool(Generic[ExecutionT]):
         )
         self._monitor = ExecutorMonitor(self._supply, self._handle_pause, self._handle_deadlock)
         self._listener = listener
+        self.suspensions = ExecutorSuspensions(memory_share, listener.handle_suspension)
         self._executions: dict[ExecutorConnection, ExecutionT] = {}
         self._batches: dict[ExecutorConnection, tuple[list[ExecutionT], asyncio.TimerHandle]] = {}
         # For each key, at least as many executors are starting as executions are waiting.
@@ -101,6 +103,8 @@ class ExecutorPool(Generic[ExecutionT]):
         return {
             "worker_executors_started_total": self._started_executor_count,
             "worker_executors_unused_total": self._supply.unused_executor_count,
+            "worker_suspensions_total": self.suspensions.suspension_count,
+            "worker_suspensions_refused_total": self.suspensions.refusal_count,
         }
 
     def close(self) -> None:
@@ -180,6 +184,10 @@ class ExecutorPool(Generic[ExecutionT]):
                 self.abort_execution(execution, failure)
                 return True
         return False
+
+    def find_execution(self, spec: TaskSpec) -> ExecutionT | None:
+        """Return None unless an executor runs `spec`, outside a batch."""
+        return next((item for item in self._executions.values() if item.spec is spec), None)
 
     def submit_batch(self, executions: Iterator[ExecutionT]) -> int:
         """Give a prefix of `executions` to one idle executor, and return its length."""
@@ -330,7 +338,8 @@ class ExecutorPool(Generic[ExecutionT]):
 
         def handle_timeout() -> None:
             assert execution.executor is not None
-            if read_process_status(execution.executor.pid).is_stopped:
+            executor = execution.executor
+            if not executor.is_suspended and read_process_status(executor.pid).is_stopped:
                 self._monitor.report_pause(execution.executor)
             else:
                 self.abort_execution(execution, failure)
@@ -343,6 +352,8 @@ class ExecutorPool(Generic[ExecutionT]):
             if executor.is_killed:
                 return
         execution = self._executions[executor]
+        if self.suspensions.is_affected(execution):  # It sent `reply` before it stopped.
+            self.suspensions.revoke_suspension(execution)
         if isinstance(reply, ExecutorChanged):
             executor.memory_size = MIN_EXECUTOR_SIZE + reply.memory_size
             executor.has_threads = reply.leaks is Leaks.LIBRARY_THREADS
@@ -389,6 +400,7 @@ class ExecutorPool(Generic[ExecutionT]):
     def _detach_execution(self, executor: ExecutorConnection) -> None:
         execution = self._executions.pop(executor, None)
         if execution is not None:
+            self.suspensions.resume_execution(execution)
             execution.executor = None
             if executor.child_confirmations is not None:
                 executor.child_confirmations.release_requests()

@@ -42,6 +42,7 @@ from caravel.worker.execution.execution_builder import (
     get_file_range,
 )
 from caravel.worker.execution.executor_pool import ExecutorPool
+from caravel.worker.execution.executor_suspensions import measure_suspended_s
 from caravel.worker.execution.input_staging import InputStager
 from caravel.worker.execution.installed_packages import InstalledPackages
 from caravel.worker.execution.output_publication import OutputPublisher
@@ -192,6 +193,19 @@ class TaskRunner:
 
         return self._pool.submit_batch(build_executions())
 
+    def suspend_task(self, spec: TaskSpec) -> None:
+        if execution := self._pool.find_execution(spec):
+            self._pool.suspensions.suspend_execution(execution)
+        else:
+            asyncio.get_running_loop().call_soon(self._events.handle_suspension, spec, False)
+
+    def resume_task(self, spec: TaskSpec) -> None:
+        if execution := self._pool.find_execution(spec):
+            self._pool.suspensions.resume_execution(execution)
+
+    def handle_suspension(self, execution: PinnedExecution, is_suspended: bool) -> None:
+        self._events.handle_suspension(execution.spec, is_suspended)
+
     def confirm_run(self, execution: PinnedExecution, on_confirmed: Callable[[], None]) -> None:
         def handle_answer(is_owner: bool) -> None:
             if execution.executor is None:
@@ -265,10 +279,15 @@ class TaskRunner:
         if execution.pinned_objects or execution.shared_pins:
             self._builder.unpin_execution(execution)
         output = self._build_output(execution.spec, reply, log_text)
+        if execution.suspensions:
+            end_time = output.started_at + output.duration_s
+            suspended_s = measure_suspended_s(execution, output.started_at, end_time)
+            output.suspended_s = min(suspended_s, output.duration_s)
+            output.duration_s -= output.suspended_s
         if execution.submitted_at:
             held_s = time.monotonic() - execution.submitted_at
-            self._slot_held_s += held_s
-            self._function_s += reply.duration_s
+            self._slot_held_s += held_s - measure_suspended_s(execution)
+            self._function_s += output.duration_s
             if (wait_s := held_s - (time.time() - execution.sent_at)) >= _MIN_REPORTED_DELAY_S:
                 output.executor_wait_s = wait_s
         if (load_s := reply.started_at - execution.sent_at) >= _MIN_REPORTED_DELAY_S:
@@ -282,7 +301,8 @@ class TaskRunner:
         execution.release_output_buffer()
         if failure.kind != "cancelled":
             if execution.submitted_at:
-                failure.duration_s = time.monotonic() - execution.submitted_at
+                held_s = time.monotonic() - execution.submitted_at
+                failure.duration_s = max(held_s - measure_suspended_s(execution), 0.0)
             self._events.handle_task_failure(execution.spec, failure)
 
     def _build_output(self, spec: TaskSpec, result: TaskSucceeded, log_text: str) -> TaskOutput:

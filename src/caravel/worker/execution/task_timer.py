@@ -19,19 +19,32 @@ class TaskTimer:
         # The margin is the longest pause that can fall inside a step without making it late.
         self._remaining_s = timeout_s + _STEP_S + _PAUSE_THRESHOLD_S
         self._on_timeout = on_timeout
+        self._is_running, self._is_paused = True, False
         self._start_step()
 
     def cancel(self) -> None:
+        self._is_running = self._is_paused = False
         self._handle.cancel()
 
-    def _start_step(self) -> None:
-        step_s = min(self._remaining_s, _STEP_S)
-        self._handle = self._loop.call_later(
-            step_s, self._end_step, step_s, self._loop.time(), time.thread_time()
-        )
+    def pause(self) -> None:
+        """Count nothing until `resume`. Neither call revives a timer that has ended."""
+        self._is_paused = self._is_running
+        if self._is_paused:
+            self._handle.cancel()
+            elapsed_s = min(self._loop.time() - self._step_started_at, _STEP_S)
+            self._remaining_s = max(self._remaining_s - elapsed_s, 0.0)
 
-    def _end_step(self, step_s: float, started_at: float, start_cpu_time_s: float) -> None:
-        elapsed_s = max(self._loop.time() - started_at, step_s)
+    def resume(self) -> None:
+        if self._is_paused:
+            self._is_paused = False
+            self._start_step()
+
+    def _start_step(self) -> None:
+        step_s, self._step_started_at = min(self._remaining_s, _STEP_S), self._loop.time()
+        self._handle = self._loop.call_later(step_s, self._end_step, step_s, time.thread_time())
+
+    def _end_step(self, step_s: float, start_cpu_time_s: float) -> None:
+        elapsed_s = max(self._loop.time() - self._step_started_at, step_s)
         if elapsed_s - step_s > _PAUSE_THRESHOLD_S:
             cpu_time_s = time.thread_time() - start_cpu_time_s
             elapsed_s = min(max(cpu_time_s, _MIN_COUNTED_STEP_S), _MAX_COUNTED_STEP_S)
@@ -39,4 +52,5 @@ class TaskTimer:
         if self._remaining_s > 0:
             self._start_step()
         else:
+            self._is_running = False
             self._on_timeout()

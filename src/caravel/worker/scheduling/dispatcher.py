@@ -17,6 +17,7 @@ from caravel.worker.scheduling.restores import RestoreTracker
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.short_tasks import ShortTaskBatcher
 from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.suspensions import Suspender
 from caravel.worker.scheduling.tasks import (
     ABSENT,
     BATCHED,
@@ -29,6 +30,7 @@ from caravel.worker.scheduling.tasks import (
     RUNNING,
     STALLED,
     STARTING,
+    SUSPENDED,
     UPLOADING,
     LocalTask,
 )
@@ -62,7 +64,10 @@ class Dispatcher:
         self.restores = RestoreTracker(state, host, runner, commands, on_change)
         self.short_tasks = ShortTaskBatcher(state, host, runner, on_change)
         self.executed_task_count = 0
-        self._resource_starter = ResourceStarter(state, self.inputs, self._start_task)
+        self._suspender = Suspender(state, host, runner, self.inputs, self._start_task)
+        self._resource_starter = ResourceStarter(
+            state, self.inputs, self._start_task, self._suspender.has_slots_for
+        )
         self._state = state
         self._host = host
         self._runner = runner
@@ -75,10 +80,12 @@ class Dispatcher:
     def start_tasks(self) -> None:
         if self._state.deferred_tasks:
             self._queue_deferred_tasks()
-        if self._state.resources.task_count and self._resource_starter.start_tasks():
-            return
-        while self._state.queue.first_runs and self._dequeue_task():
-            pass
+        state = self._state
+        blocked_task = self._resource_starter.start_tasks() if state.resources.task_count else None
+        if blocked_task is None or state.free_slot_count <= 0:
+            while state.queue.first_runs and self._dequeue_task():
+                pass
+        self._suspender.reassign_slots(blocked_task)
 
     def expire_states(self) -> None:
         """Keep a stalled shard or transfer from holding up the tasks of other runs."""
@@ -107,7 +114,12 @@ class Dispatcher:
         """Fetch for the first queued tasks, and return True as soon as one leaves the queue."""
         state = self._state
         free_count = max(state.free_slot_count, 0)
-        if free_count and self.short_tasks.function_ids and self.short_tasks.start_batch():
+        if (
+            free_count
+            and self.short_tasks.function_ids
+            and not (state.suspended_tasks and self._is_first_task_blocked())
+            and self.short_tasks.start_batch()
+        ):
             return True
         fetch_count = free_count + self._prefetch_count
         fetching_tasks: list[LocalTask] = []
@@ -125,6 +137,7 @@ class Dispatcher:
                 if (
                     task.cpu_count <= free_count
                     and task.spec.template.memory_size <= state.unreserved_memory_size
+                    and (not state.suspended_tasks or self._suspender.has_slots_for(task))
                     and not self._is_slot_reserved(task, fetching_tasks)
                 ):
                     self._start_task(task)
@@ -133,6 +146,10 @@ class Dispatcher:
             elif free_count and task.state is FETCHING:
                 fetching_tasks.append(task)
         return False
+
+    def _is_first_task_blocked(self) -> bool:
+        task = self._state.queue.get_first_task()
+        return task is None or not self._suspender.has_slots_for(task)
 
     def _is_slot_reserved(self, task: LocalTask, fetching_tasks: list[LocalTask]) -> bool:
         state = self._state
@@ -181,7 +198,7 @@ class Dispatcher:
             self._state.set_task_state(task, ABSENT)
 
     def _execute_task(self, task: LocalTask) -> None:
-        task.started_at = self._host.get_time()
+        task.started_at, task.expected_s = self._host.get_time(), task.estimate.duration_s
         self._state.set_task_state(task, RUNNING)
         self._runner.execute_task(task.spec)
         if task.spec.sibling_outputs:
@@ -226,7 +243,7 @@ class Dispatcher:
         def handle_answer(is_owner: bool) -> None:
             task = self._find_task(spec)
             # An execution that has timed out or crashed meanwhile is already being reported.
-            if not is_owner and task is not None and task.state in (RUNNING, UPLOADING):
+            if not is_owner and task is not None and task.state in (RUNNING, SUSPENDED, UPLOADING):
                 self._state.set_task_state(task, ABSENT)
             on_answer(is_owner)
 
@@ -272,6 +289,13 @@ class Dispatcher:
         if (task := self._find_task(spec)) and task.state is BATCHED:
             task.started_at = self._host.get_time()
             self._state.set_task_state(task, RUNNING)
+
+    def handle_suspension(self, spec: TaskSpec, is_suspended: bool) -> None:
+        if task := self._find_task(spec):
+            self._suspender.handle_result(task, is_suspended)
+            self._on_change()
+        elif is_suspended:
+            self._runner.resume_task(spec)
 
     def handle_task_interrupted(self, spec: TaskSpec) -> None:
         self.short_tasks.function_ids.discard(spec.template.function_blob_id)

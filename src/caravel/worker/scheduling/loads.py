@@ -1,6 +1,7 @@
 """Measures this worker's load and reports it to the shards."""
 
 import itertools
+import math
 from collections.abc import Callable
 
 from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT
@@ -9,6 +10,7 @@ from caravel.protocol.slot_times import MOVE_LATENCY_S
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.reservations import list_reservation_ends
 from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.suspension_policy import estimate_remaining_s, list_offers
 from caravel.worker.scheduling.tasks import REPORTING, RESERVING
 
 MIN_REPORT_INTERVAL_S = 0.01
@@ -56,12 +58,16 @@ def _measure_slot_times(state: WorkerState, now: float) -> tuple[list[float], _L
 def measure_load(state: WorkerState, now: float) -> Load:
     speed = state.speed
     times_s, lanes = _measure_slot_times(state, now)
+    backlogs = _list_successor_backlogs(state)
+    for task in state.suspended_tasks:
+        work_s = task.cpu_count * estimate_remaining_s(task, now)
+        backlogs.append(Backlog(task.run.urgency_key, task.cpu_count, work_s))
     return Load(
         state.worker_id,
         state.slot_count,
         state.memory_limit,
         times_s,
-        _list_successor_backlogs(state) + (_list_backlogs(state) if state.queue.first_runs else []),
+        backlogs + _list_backlogs(state) if state.queue.first_runs else backlogs,
         max(state.link_idle_at - now, 0.0),
         state.outputs.stored_size + state.collections.reserved_size,
         _list_reservations(state, now) if state.finished_tasks else [],
@@ -75,6 +81,7 @@ def measure_load(state: WorkerState, now: float) -> Load:
         resource_backlogs=state.resources.measure_backlogs(now)
         if state.resources.available
         else None,
+        suspension_offers=list_offers(state, now),
     )
 
 
@@ -126,6 +133,7 @@ class LoadReporter:
         self._report_times: dict[int, float] = {}  # By shard index, as is `_reported_counts`.
         self._reported_counts: dict[int, int] = {}
         self._has_timer = self._has_move_timer = False
+        self._announced_offer_key = -math.inf
 
     def send_load(self, shard_index: int) -> None:
         self._send_report(shard_index, self._build_report(shard_index))
@@ -141,6 +149,22 @@ class LoadReporter:
                 self.send_load(shard_index)
         elif not state.collections.uncommitted_size:
             self._announced_backlog = (state.link_idle_at if size else idle_at), 0
+
+    def announce_offers(self) -> None:
+        """Tell every shard once most slots can be had by suspension, and as their key grows.
+
+        A worker with long tasks has no other reason to report to the shards of other runs.
+        """
+        state = self._state
+        offers = list_offers(state, self._host.get_time())
+        if 2 * sum([offer.slot_count or 1 for offer in offers]) < state.slot_count:
+            self._announced_offer_key = -math.inf
+            return
+        key = min([offer.rank.urgency_key for offer in offers])
+        if key > self._announced_offer_key + URGENCY_MARGIN:
+            self._announced_offer_key = key
+            for shard_index in self._reported_counts:
+                self.send_load(shard_index)
 
     def request_move(self, shard_index: int, urgency_key: float) -> None:
         """Ask for peers if tasks wait, unless a pending request is as urgent as `urgency_key`."""

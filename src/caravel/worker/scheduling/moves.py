@@ -16,6 +16,7 @@ from caravel.protocol.placement import (
 )
 from caravel.protocol.read_sizes import get_read_inputs
 from caravel.protocol.slot_times import estimate_slot_times
+from caravel.protocol.suspensions import project_suspensions
 from caravel.worker.scheduling.assignment import (
     count_surplus_tasks,
 )
@@ -29,6 +30,7 @@ from caravel.worker.scheduling.policy import (
     compute_split_factor,
 )
 from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.suspension_policy import build_request
 from caravel.worker.scheduling.tasks import (
     FETCHING,
     LocalRun,
@@ -56,7 +58,8 @@ class TaskMover:
             backlog = Backlog(-math.inf, slot_count - 1, (slot_count - 1) * task_s)
             queued_backlogs.append(backlog)
             if run.shard_index == shard_index:
-                own_load = replace(load, backlogs=queued_backlogs)
+                request = build_request(run.queued_tasks[-1], now)
+                own_load = replace(project_suspensions(load, request), backlogs=queued_backlogs)
                 wait_s = estimate_slot_times(own_load, run.urgency_key, is_owner=True)[0]
             if run.shard_index == shard_index and (wait_s or load.is_slow):
                 tasks = list(itertools.islice(reversed(run.queued_tasks), load.slot_count))
@@ -70,7 +73,7 @@ class TaskMover:
                     link_s = min(map(self._measure_move_size, tasks)) / cost_model.link_rate
                     wait_s -= link_s + 2 * cost_model.move_s
                     if wait_s > cost_model.move_s:
-                        return MoveRequest(run.urgency_key, slot_count, wait_s)
+                        return MoveRequest(run.urgency_key, slot_count, wait_s, request)
             backlog.slot_count, backlog.work_s = slot_count, slot_count * task_s
         return None
 
@@ -80,8 +83,10 @@ class TaskMover:
         is_slow = bool(self._state.speed.slow_resources)
         for run in list(itertools.islice(self._state.queue.iterate_runs(), MAX_SCANNED_RUN_COUNT)):
             if run.shard_index == shard_index:
+                request = build_request(run.queued_tasks[-1], self._host.get_time())
+                peer_loads = [project_suspensions(load, request) for load in loads]
                 peer_loads = [
-                    x for x in loads if is_slow or x.has_no_urgent_backlog(run.urgency_key)
+                    x for x in peer_loads if is_slow or x.has_no_urgent_backlog(run.urgency_key)
                 ]
                 self._move_queued_tasks(run, peer_loads)
         return self._placer.delegation_count > previous_count
@@ -104,7 +109,8 @@ class TaskMover:
         if not loads:
             return
         now, move_s = self._host.get_time(), self._placer.build_cost_model(run).move_s
-        load = measure_load(self._state, now)
+        request = build_request(run.queued_tasks[-1], now)
+        load = project_suspensions(measure_load(self._state, now), request)
         last_tasks = itertools.islice(reversed(run.queued_tasks), load.slot_count)
         overdue_s = _measure_overdue_s(last_tasks, now)
         load.slot_times_s = [time_s and max(time_s, overdue_s) for time_s in load.slot_times_s]
@@ -134,7 +140,11 @@ class TaskMover:
         if not tasks:
             return
         # The policy sees this worker without the tasks, and may assign them to it again.
-        backlog = min(load.backlogs[::-1], key=lambda item: abs(item.urgency_key - run.urgency_key))
+        backlog = min(
+            load.backlogs[::-1],
+            key=lambda item: abs(item.urgency_key - run.urgency_key),
+            default=Backlog(0.0, 0, 0.0),
+        )
         backlog.slot_count -= sum([task.slot_count for task in tasks])
         backlog.work_s -= len(tasks) * task_work_s
         owner = Candidate(load, run.urgency_key, run.fetched_indices, is_owner=True)

@@ -17,6 +17,7 @@ from caravel.protocol.placement import (
 from caravel.protocol.read_sizes import get_read_inputs
 from caravel.protocol.resource_loads import project_load
 from caravel.protocol.resources import Need
+from caravel.protocol.suspensions import project_suspensions
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
 from caravel.protocol.transfer_limits import MAX_INPUT_COPY_SIZE, MIN_WIDE_DELEGATION_COUNT
 from caravel.protocol.worker_messages import (
@@ -42,6 +43,7 @@ from caravel.worker.scheduling.policy import (
 )
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.suspension_policy import merge_requests
 from caravel.worker.scheduling.tasks import (
     ABSENT,
     FETCHING,
@@ -77,9 +79,11 @@ class Placer:
             urgency_key = run.urgency_key
             if all(map(is_expedited, new_specs)):  # They do not wait for their own run's backlogs.
                 urgency_key -= 2 * URGENCY_MARGIN
-            owner = self._build_owner(run, urgency_key)
-            peers = self.list_candidates(run, result.loads, urgency_key)
             profiles = [build_profile(run, spec, spec.group.home) for spec in new_specs]
+            owner = self._build_owner(run, urgency_key, profiles)
+            peers = self.list_candidates(
+                run, project_loads(result.loads, run, profiles), urgency_key
+            )
             moved_indices = self.place_specs(run, new_specs, profiles, peers, owner)
             specs = [spec for spec in specs if spec.task_index not in moved_indices]
         if result.loads:
@@ -89,7 +93,8 @@ class Placer:
     def choose_collector(self, message: JoinOpened) -> None:
         """Give a join, whose first input this worker has committed, the home that collects them."""
         run, profile = self._state.update_run(message.summary), message.profile
-        owner, cost_model = self._build_owner(run, run.urgency_key), self.build_cost_model(run)
+        owner = self._build_owner(run, run.urgency_key, [profile])
+        cost_model = self.build_cost_model(run)
         candidates = [owner, *self.list_candidates(run, message.loads, run.urgency_key)]
         collector = min(
             [candidate for candidate in candidates if candidate and candidate.can_run(profile)],
@@ -116,7 +121,7 @@ class Placer:
         run, profiles = self._state.update_run(offer.summary), offer.profiles
         # A repeated commit also lists tasks held here. A peer that got one would repeat it.
         handles = [handle for handle in offer.handles if handle.task_index not in run.tasks]
-        owner = self._build_owner(run, run.urgency_key, offer.need)
+        owner = self._build_owner(run, run.urgency_key, profiles, offer.need)
         is_pool_idle = is_mostly_idle(offer.loads)
         cost_model = self.build_cost_model(run, is_pool_idle)
         is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
@@ -133,9 +138,8 @@ class Placer:
                 else:
                     movable_handles.append(handle)
             handles = movable_handles
-        candidates = self.list_candidates(run, offer.loads, run.urgency_key) + (
-            [owner] if owner else []
-        )
+        loads = project_loads(offer.loads, run, profiles)
+        candidates = self.list_candidates(run, loads, run.urgency_key) + ([owner] if owner else [])
         self._exclude_other_cpu_types(profiles, candidates)
         recipients: dict[Candidate, None] = {}  # Those with handles that have not been sent.
         part_size = MIN_WIDE_DELEGATION_COUNT
@@ -204,7 +208,11 @@ class Placer:
         return build_cost_model(link_rate, min(latency_s, MAX_IDLE_COMMIT_LATENCY_S), slot_count=1)
 
     def _build_owner(
-        self, run: LocalRun, urgency_key: float, need: Need | None = None
+        self,
+        run: LocalRun,
+        urgency_key: float,
+        profiles: list[TaskProfile],
+        need: Need | None = None,
     ) -> Candidate | None:
         state, available = self._state, self._state.resources.available
         if state.is_draining or (need and not state.meets_need(need)):
@@ -212,6 +220,7 @@ class Placer:
         load = measure_load(state, self._host.get_time())
         if need:
             load = project_load(load, available, need)
+        [load] = project_loads([load], run, profiles)
         return Candidate(load, urgency_key, run.fetched_indices, is_owner=True)
 
     def list_candidates(
@@ -276,6 +285,14 @@ class Placer:
                     run.run_id, sorted(indices), MAX_INPUT_COPY_SIZE
                 )
             self._host.send_to_store(run.shard_index, message)
+
+
+def project_loads(loads: list[Load], run: LocalRun, profiles: list[TaskProfile]) -> list[Load]:
+    """Return `loads` as the tasks of `profiles` see them, which may suspend others."""
+    if not profiles or not any(load.suspension_offers for load in loads):
+        return loads
+    request = merge_requests(run, profiles)
+    return [project_suspensions(load, request) for load in loads]
 
 
 def _select_interchangeable(

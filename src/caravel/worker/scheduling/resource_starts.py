@@ -14,25 +14,30 @@ class ResourceStarter:
     """A resource is scarcer than a slot, so a task whose resources are free gets the next slot."""
 
     def __init__(
-        self, state: WorkerState, inputs: InputRequests, start_task: Callable[[LocalTask], None]
+        self,
+        state: WorkerState,
+        inputs: InputRequests,
+        start_task: Callable[[LocalTask], None],
+        has_slots_for: Callable[[LocalTask], bool],
     ) -> None:
         self._state = state
         self._inputs = inputs
         self._start_task = start_task
+        self._has_slots_for = has_slots_for
 
-    def start_tasks(self) -> bool:
-        """Return whether a task waits for slots or memory, which no other task may then take."""
+    def start_tasks(self) -> LocalTask | None:
+        """Return the task that waits for slots or memory, which no other task may then take."""
         state = self._state
         while task := self._find_startable_task():
             if self._would_starve_queue(task):
-                return False
+                return None
             if (
-                task.cpu_count > state.free_slot_count
+                not self._has_slots_for(task)
                 or task.spec.template.memory_size > state.unreserved_memory_size
             ):
-                return state.free_slot_count > 0
+                return task
             self._start_task(task)
-        return False
+        return None
 
     def _find_startable_task(self) -> LocalTask | None:
         """Fetch for the first tasks. A later queue gets only the units that they would leave."""

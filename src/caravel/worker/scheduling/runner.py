@@ -47,6 +47,9 @@ class RunnerListener(Protocol):
     def handle_slot_transferred(self, spec: TaskSpec) -> None:
         """`spec` is the last task of its batch that starts, so it has the batch's slot."""
 
+    def handle_suspension(self, spec: TaskSpec, is_suspended: bool) -> None:
+        """The answer to `suspend_task`. False can also follow True, if the task had just ended."""
+
     def handle_task_success(self, spec: TaskSpec, output: TaskOutput) -> None: ...
 
     def handle_task_failure(self, spec: TaskSpec, failure: AttemptFailure) -> None: ...
@@ -84,6 +87,15 @@ class Runner(Protocol):
 
     def stop_task(self, spec: TaskSpec) -> bool:
         """Undo `execute_task`, with no event. Return False if it is too late for that."""
+
+    def suspend_task(self, spec: TaskSpec) -> None:
+        """Stop the task's processes if that is safe. Its end or `handle_suspension` follows.
+
+        The only end that a suspended task can have is a failure.
+        """
+
+    def resume_task(self, spec: TaskSpec) -> None:
+        """Continue a suspended task, with no event."""
 
     def execute_batch(self, specs: Iterator[TaskSpec]) -> int:
         """Run a prefix of `specs` in one free slot, in order, and return its length.

@@ -21,7 +21,9 @@ from caravel.worker.scheduling.tasks import (
     QUEUED,
     REPORTING,
     RESERVING,
+    RUNNING,
     SLOT_STATES,
+    SUSPENDED,
     TRANSITIONS,
     LocalRun,
     LocalTask,
@@ -59,6 +61,9 @@ class WorkerState:
         self.collections = Collections()
         self.reporting_slot_count = 0  # Those that the tasks in state `REPORTING` have held.
         self.slot_holders: dict[LocalTask, None] = {}
+        self.suspended_tasks: dict[LocalTask, None] = {}
+        # The running tasks that the runner is suspending, each with the suspension's time limit.
+        self.stopping_tasks: dict[LocalTask, float] = {}
         # Each has left a slot that is still free, and has a successor. Oldest first.
         self.finished_tasks: list[LocalTask] = []
         self.commit_latencies_s = defaultdict[int, float](lambda: INITIAL_COMMIT_LATENCY_S)
@@ -197,6 +202,14 @@ class WorkerState:
             if len(self.finished_tasks) > self.free_slot_count:
                 self._trim_finished_tasks(run)
             self.unreserved_memory_size -= task.spec.template.memory_size
+        if self.stopping_tasks:
+            self.stopping_tasks.pop(task, None)
+        if state is SUSPENDED:
+            self.suspended_tasks[task] = None
+            self.unreserved_memory_size -= task.spec.template.memory_size
+        elif previous_state is SUSPENDED:
+            del self.suspended_tasks[task]
+            self.unreserved_memory_size += task.spec.template.memory_size
         if previous_state is FETCHING or previous_state is RESERVING:
             del self.expiry_times[task]
         elif previous_state is DEFERRED:
@@ -238,7 +251,10 @@ class WorkerState:
         used_count = sum(task.cpu_count for task in self.slot_holders)
         # A batch outlives the released run of its first task, so this can be negative.
         assert self.free_slot_count == self.slot_count - used_count
-        reserved_size = sum(task.spec.template.memory_size for task in self.slot_holders)
+        assert self.suspended_tasks.keys() == select_tasks(SUSPENDED)
+        assert self.stopping_tasks.keys() <= select_tasks(RUNNING)
+        started_tasks = *self.slot_holders, *self.suspended_tasks
+        reserved_size = sum(task.spec.template.memory_size for task in started_tasks)
         assert 0 <= self.unreserved_memory_size == self.memory_limit - reserved_size
         queued_tasks = {x for x in select_tasks(*QUEUE_STATES) if not x.spec.template.resources}
         self.resources.validate_invariants(select_tasks(*QUEUE_STATES) - queued_tasks)

@@ -23,6 +23,7 @@ class TaskState(enum.IntEnum):
     BLOCKED = enum.auto()  # An input is being restored.
     STARTING = enum.auto()  # The store is recording that it starts.
     RUNNING = enum.auto()
+    SUSPENDED = enum.auto()  # Its processes are stopped. It keeps its memory, but no slot.
     BATCHED = enum.auto()  # It runs in the slot of another task.
     UPLOADING = enum.auto()
     RESERVING = enum.auto()  # Its commit is unanswered, as are many, so it keeps its slot.
@@ -40,6 +41,7 @@ class TaskState(enum.IntEnum):
     BLOCKED,
     STARTING,
     RUNNING,
+    SUSPENDED,
     BATCHED,
     UPLOADING,
     RESERVING,
@@ -56,7 +58,8 @@ TRANSITIONS = {
     BLOCKED: {ABSENT, QUEUED},
     RUNNABLE: {ABSENT, DEFERRED, STARTING, RUNNING, BATCHED},
     STARTING: {ABSENT, RUNNING},
-    RUNNING: {ABSENT, QUEUED, UPLOADING, RESERVING, REPORTING},
+    RUNNING: {ABSENT, QUEUED, SUSPENDED, UPLOADING, RESERVING, REPORTING},
+    SUSPENDED: {ABSENT, RUNNING, REPORTING},
     BATCHED: {ABSENT, QUEUED, RUNNING, UPLOADING, REPORTING},
     UPLOADING: {ABSENT, QUEUED, REPORTING},
     RESERVING: {ABSENT, UPLOADING, REPORTING},
@@ -140,7 +143,7 @@ class LocalTask(msgspec.Struct, eq=False):
     slot_count: int  # Its share of this worker, by CPUs or by memory.
     is_pinned: bool  # Only a drain moves it.
     state: TaskState = ABSENT
-    started_at: float = 0.0
+    started_at: float = 0.0  # Each suspension postpones it.
     finished_at: float = 0.0
     requested_upload_size: int = 0  # See `RunnerListener.request_upload`.
     run_wait_at: float = -math.inf  # See `RunnerListener.handle_run_wait`.
@@ -148,6 +151,12 @@ class LocalTask(msgspec.Struct, eq=False):
     inputs_due_at: float = 0.0
     missing_indices: set[int] | None = None
     output: TaskOutput | None = None
+    expected_s: float = 0.0  # Its estimated duration when it started.
+    suspended_s: float = 0.0  # Of the suspensions that have ended.
+    suspended_at: float = 0.0  # This and the next describe its last suspension.
+    resume_due_at: float = 0.0
+    suspendable_at: float = 0.0  # After a refusal of the runner: its time plus `retry_delay_s`.
+    retry_delay_s: float = 0.0
 
     def update_input_locations(self) -> None:
         inputs = self.spec.inputs

@@ -19,6 +19,7 @@ from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import MemoryNeed
 from caravel.store.leader.hints.groups import RunGroups
 from caravel.store.leader.hints.homes import RunHomes
+from caravel.store.leader.hints.running_work import RunningWork
 from caravel.store.leader.hints.urgency import UserBacklog, compute_urgency_key
 from caravel.store.runs.needs import is_mixed
 from caravel.store.runs.run import ActiveRun
@@ -52,6 +53,7 @@ class RunHints:
         self.work_s = 0.0  # The slot time of the uncommitted tasks.
         self.heights: list[int] = []  # By task index: the tasks on the longest path after it.
         self.is_chained = bytearray()  # By task index: it is the only input of its only successor.
+        self.running_work = RunningWork()
         self.has_resource_needs = False
         self.is_mixed = False  # See `store.leader.needs`.
         self.has_item_readers = False
@@ -192,10 +194,15 @@ class RunHints:
             self._height_counts[height] -= 1
         return estimate
 
-    def record_running_time(self, template_index: int, elapsed_s: float) -> None:
+    def record_running_time(
+        self, worker_id: WorkerId, template_index: int, elapsed_s: float
+    ) -> None:
         """Count a long task before it commits, or its run would also take the next free slots."""
         estimate = self.estimates[template_index]
         estimate.duration_s = max(estimate.duration_s, elapsed_s / (estimate.sample_count + 1))
+        if not estimate.sample_count or elapsed_s <= estimate.duration_s + 2 * estimate.deviation_s:
+            cpu_count = self.run.templates[template_index].cpu_count
+            self.running_work.add_task(worker_id, elapsed_s, cpu_count)  # A later task is a delay.
         self._update_work(template_index)
 
     def _update_work(self, template_index: int) -> None:
@@ -232,15 +239,19 @@ class RunHints:
         task_count = max(self.run.remaining_task_count, 1)
         ready_share = max(len(record.assignments), 1) / task_count
         age_s = time.time() - record.submitted_at
-        duration_s = age_s + max(path_s, self.work_s / slot_count)
+        # `work_s` and `path_s` include what the running tasks have done, which is no delay.
+        task_s, done_s = self.running_work.measure_totals_s()
+        remaining_path_s = path_s - task_s / max(len(record.assignments), 1)
+        duration_s = age_s + max(remaining_path_s, (self.work_s - done_s) / slot_count)
         bound_s = max(
             self._finished_path_s + path_s, (self.finished_work_s + self.work_s) / slot_count
         )
         # Against other users, a wait for the same user's runs is not a delay.
         fair_time_s = fair_work_s / slot_count
+        finished_time_s = self.backlog.compute_recent_usage_s() + done_s / slot_count
         urgency_key = compute_urgency_key(
             fair_work_s,
-            max(duration_s, age_s + fair_time_s - self.backlog.compute_recent_usage_s()),
+            max(duration_s, age_s + fair_time_s - finished_time_s),
             max(bound_s, self._max_cluster_time_s, fair_time_s),
             ready_share,
         )

@@ -92,6 +92,7 @@ class ShardHints:
         if commit is None or output is None:
             return
         estimate = hints.record_commit(task_index, commit.duration_s, output.size)
+        hints.running_work.remove_worker(commit.worker_id)
         if estimate.sample_count == 1:
             if len(self._priors) >= limits.MAX_FUNCTION_ESTIMATE_COUNT:
                 self._priors.clear()
