@@ -119,8 +119,8 @@ class Worker:
         self._copies = defaultdict(dict)  # By run ID, then by task index.
         self._idle_executor_counts = Counter()  # By run ID.
         self._fetches = set()
-        # By the ID of a spec: when each running task ends, and what each suspended one still needs.
-        self._end_times, self._remaining_times_s = {}, {}
+        # By the ID of a spec: when a running task ends, and a suspended one's stop and former end.
+        self._end_times, self._suspensions = {}, {}
         self._executions = {}  # By the `id` of the spec: when its slot and its function started.
         self.scheduler = Scheduler(worker_id, slot_count, MEMORY_LIMIT, self, self)
         measured_rate = link_rate * self._clock.random.lognormvariate(0, RATE_ERROR)
@@ -215,19 +215,41 @@ class Worker:
         self._executions[id(spec)] = self._clock.now, self._clock.now + delay_s
         self._cluster.attempt_counts["second"] += bool(spec.second_attempt_limit_s)
         delay_s += run.durations_s[spec.task_index] + run.draw_stall_s(spec)
-        self.call_later(delay_s, self._finish_task, run, spec)
+        self._schedule_end(spec, delay_s)
+
+    def _schedule_end(self, spec, delay_s):
+        end_time = self._end_times[id(spec)] = self._clock.now + delay_s
+        self._clock.call_at(end_time, self._finish_task, spec, end_time)
+
+    def suspend_task(self, spec):
+        def stop_executor():
+            if end_time := self._end_times.pop(id(spec), None):
+                self._suspensions[id(spec)] = self._clock.now, end_time
+                self._cluster.attempt_counts["suspended"] += 1
+                self._events.handle_suspension(spec, True)
+
+        self.call_later(STOP_DELAY_S, stop_executor)
+
+    def resume_task(self, spec):
+        stopped_at, end_time = self._suspensions.pop(id(spec))
+        times = self._executions[id(spec)]
+        self._executions[id(spec)] = [time + self._clock.now - stopped_at for time in times]
+        self._schedule_end(spec, end_time - stopped_at)
 
     def get_function_time_s(self, spec):
         return max(self._clock.now - self._executions[id(spec)][1], 0.0)
 
     def stop_task(self, spec):
+        self._end_times.pop(id(spec), None)
         if times := self._executions.pop(id(spec), None):
             self._cluster.runs[spec.run_id].slot_s += self._clock.now - times[0]
         return times is not None
 
-    def _finish_task(self, run, spec):
-        if not self.stop_task(spec):
+    def _finish_task(self, spec, end_time):
+        if self._end_times.get(id(spec)) != end_time:
             return
+        self.stop_task(spec)
+        run = self._cluster.runs[spec.run_id]
         index, size = spec.task_index, run.sizes[spec.task_index]
         self._idle_executor_counts[spec.run_id] += 1
         run.times[index].finished_at = self._clock.now
