@@ -78,7 +78,7 @@ class RunningCluster(EngineCluster):
             for name, value in metrics.values.items():
                 if name.endswith(("_total", "_term")):
                     totals[name.removesuffix("_total").partition("_")[2]] += value
-            for histogram in metrics.histograms:
+            for histogram in (x for x in metrics.histograms if x.name == "worker_commit_seconds"):
                 for bound_s, count in zip(LATENCY_BOUNDS_S, histogram.counts, strict=True):
                     totals[f"commit_ms/{histogram.labels['shard']}/{1e3 * bound_s}"] += count
         return {name: round(total, 1) for name, total in totals.items() if total}

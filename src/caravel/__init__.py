@@ -44,6 +44,7 @@ if TYPE_CHECKING:
         InvalidArgumentError,
         NodeStartError,
         PermissionDeniedError,
+        PipelineNotFoundError,
         RunFailedError,
         RunNotFoundError,
         RunStateError,
@@ -53,6 +54,7 @@ if TYPE_CHECKING:
         SignatureError,
     )
     from caravel.protocol.failure_values import TaskFailure
+    from caravel.protocol.pipeline_info import PipelineInfo
     from caravel.protocol.usage_messages import UserUsage
     from caravel.task_io.atomic_files import write_atomically
 
@@ -77,6 +79,8 @@ __all__ = [
     "NodeStartError",
     "ObjectStorageConfig",
     "PermissionDeniedError",
+    "PipelineInfo",
+    "PipelineNotFoundError",
     "PoolInfo",
     "Run",
     "RunFailedError",
@@ -123,6 +127,7 @@ _MODULE_NAMES = {
     "TaskInfo": "caravel.protocol.client_messages",
     "TaskLog": "caravel.protocol.client_messages",
     "TimeReport": "caravel.client.time_report",
+    "PipelineInfo": "caravel.protocol.pipeline_info",
     "PoolInfo": "caravel.protocol.client_messages",
     "UserUsage": "caravel.protocol.usage_messages",
     "connect": "caravel.client.client",

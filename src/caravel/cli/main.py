@@ -28,6 +28,7 @@ _PORTABLE_COMMANDS = {
     "cancel": "run_commands:cancel_run",
     "retry": "run_commands:retry_run",
     "delete": "run_commands:delete_runs",
+    "pipeline": "pipeline_commands:pipeline_group",
     "usage": "usage_command:show_usage",
     "dashboard": "dashboard_command:serve_dashboard",
     "nodes": "node_commands:print_nodes",

@@ -6,6 +6,7 @@ import traceback
 import types
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 import caravel.client.preload  # noqa: F401
 from caravel.cli.pipeline_arguments import convert_arguments
@@ -14,7 +15,12 @@ from caravel.serialization.modules.locations import PIPELINE_MODULE_NAME
 
 
 def build_pipeline_outputs(target: str, arguments: Sequence[str]) -> object:
-    """Load the file or module that `target` names, and return what its function returns."""
+    """Return what the function that `target` names returns."""
+    function, function_name = load_function(target), target.rpartition(":")[2]
+    return _call_user_code(function, *convert_arguments(function, function_name, arguments))
+
+
+def load_function(target: str) -> Callable[..., Any]:
     name, _, function_name = target.rpartition(":")
     if not name:
         raise InvalidArgumentError(
@@ -27,7 +33,7 @@ def build_pipeline_outputs(target: str, arguments: Sequence[str]) -> object:
     function = getattr(module, function_name, None)
     if not callable(function):
         raise InvalidArgumentError(f"{name} defines no function named {function_name!r}")
-    return _call_user_code(function, *convert_arguments(function, function_name, arguments))
+    return function  # type: ignore[no-any-return]
 
 
 def _import_module(name: str) -> object:

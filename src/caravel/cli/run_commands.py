@@ -46,6 +46,20 @@ _CONCURRENT_DELETION_COUNT = 32
 
 key_option = click.option("--idempotency-key", help="A repeat with this key prints the first run.")
 wait_option = click.option("--wait", is_flag=True, help="Wait; exit with 1 if the run fails.")
+environment_option = click.option(
+    "--env",
+    "assignments",
+    multiple=True,
+    metavar="NAME[=VALUE]",
+    help="An environment variable of the tasks. Default value: this process's.",
+)
+requirement_option = click.option(
+    "--requirement",
+    "requirements",
+    multiple=True,
+    metavar="PACKAGE",
+    help="A further package for the tasks, such as 'scipy==1.14.1'. Repeatable.",
+)
 
 
 @click.argument("target", metavar="FILE.py:FUNCTION")
@@ -53,23 +67,11 @@ wait_option = click.option("--wait", is_flag=True, help="Wait; exit with 1 if th
 @click.option("--name", help="Default: the function's name.")
 @click.option("--priority", type=int, default=0, help="From -100 to 100; orders your own runs.")
 @key_option
-@click.option(
-    "--env",
-    "assignments",
-    multiple=True,
-    metavar="NAME[=VALUE]",
-    help="An environment variable of the tasks. Default value: this process's.",
-)
+@environment_option
 @click.option("--finish-branches", is_flag=True, help="After a failure, run the unaffected tasks.")
 @click.option("--shared", is_flag=True, help="Let every user read the run.")
 @click.option("--pool", help="Run only on this pool's workers.")
-@click.option(
-    "--requirement",
-    "requirements",
-    multiple=True,
-    metavar="PACKAGE",
-    help="A further package for the tasks, such as 'scipy==1.14.1'. Repeatable.",
-)
+@requirement_option
 @click.option("--reuse", metavar="RUN", help="Take the outputs of its unchanged tasks.")
 @wait_option
 @timeout_option
@@ -100,9 +102,9 @@ def submit_pipeline(
     """
     from caravel.cli.pipeline_file import build_pipeline_outputs
 
-    environment_variables = dict(map(_parse_assignment, assignments or []))
+    environment_variables = dict(map(parse_assignment, assignments or []))
     deadline = Deadline(timeout)
-    with open_client(cluster_file) as client, _detach_standard_output() as report_file:
+    with open_client(cluster_file) as client, detach_standard_output() as report_file:
         problem = f"the run was not saved: {target} has not returned its graph"
         with exit_after_deadline(deadline, problem, FAILED_EXIT_CODE):
             outputs = build_pipeline_outputs(target, arguments or [])
@@ -119,10 +121,10 @@ def submit_pipeline(
             requirements=requirements,
             timeout=get_request_timeout(deadline, SUBMIT_TIMEOUT_S),
         )
-        _report_new_run(run, wait, deadline, as_json, report_file)
+        report_new_run(run, wait, deadline, as_json, report_file)
 
 
-def _detach_standard_output() -> TextIO:
+def detach_standard_output() -> TextIO:
     """Return standard output, which nothing else can write to for the rest of this process.
 
     What the pipeline file, its threads and its child processes print goes to standard error.
@@ -181,7 +183,7 @@ def retry_run(
         run = client.get_run(run_id, get_request_timeout(deadline)).retry(
             get_request_timeout(deadline, SUBMIT_TIMEOUT_S), idempotency_key=idempotency_key
         )
-        _report_new_run(run, wait, deadline, as_json)
+        report_new_run(run, wait, deadline, as_json)
 
 
 @click.argument("run_ids", nargs=-1, metavar="[RUN]...")
@@ -270,7 +272,7 @@ def _describe_repeat(run: Run[Any], deadline: Deadline) -> str:
     )
 
 
-def _report_new_run(
+def report_new_run(
     run: Run[Any], wait: bool, deadline: Deadline, as_json: bool, report_file: TextIO | None = None
 ) -> None:
     if run.is_repeat:
@@ -304,7 +306,7 @@ def _print_run_status(info: RunInfo, as_json: bool) -> None:
     print_report(info, info.status, as_json)
 
 
-def _parse_assignment(assignment: str) -> tuple[str, str]:
+def parse_assignment(assignment: str) -> tuple[str, str]:
     name, separator, value = assignment.partition("=")
     if separator:
         return name, value

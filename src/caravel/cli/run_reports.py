@@ -106,6 +106,11 @@ def show_status(run_id: str, cluster_file: Path | None, as_json: bool) -> None:
     if running_tasks:
         _print_running_tasks(running_tasks)
     print_text(f"\n{analysis.report}" if analysis else "\n`caravel trace` explains its time.")
+    if origin := info.pipeline:
+        text = f"\nPipeline {origin.name} of {origin.user}, version {origin.version}"
+        if origin.scheduled_at is not None:
+            text += f", scheduled for {format_time(origin.scheduled_at)}"
+        print_text(text)
     if info.retry_of:
         print_text(f"\nRetry of run {info.retry_of}")
     if info.reused_count:

@@ -6,13 +6,14 @@ import functools
 import itertools
 import math
 import sys
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NoReturn, Self, cast
+from typing import TYPE_CHECKING, Any, NoReturn, Self, Unpack, cast
 
 from msgspec.structs import replace
 
+from caravel.client import pipelines
 from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
 from caravel.client.options import (
@@ -41,6 +42,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import RunId, parse_run_id
 from caravel.protocol.pages import merge_run_pages
+from caravel.protocol.pipeline_info import PipelineInfo
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.usage_messages import ListUsage, UserUsage, merge_usage
 
@@ -289,6 +291,43 @@ class AsyncClient:
 
     async def list_pools(self, *, timeout: float | None = REQUEST_TIMEOUT_S) -> list[PoolInfo]:
         return await list_pools(self.router, Deadline(timeout).remaining_s)
+
+    async def register_pipeline(
+        self,
+        name: str,
+        build_graph: Callable[..., Any],
+        *,
+        schedule: str | None = None,
+        time_zone: str = "UTC",
+        **options: Unpack[pipelines.RegistrationKeywords],
+    ) -> PipelineInfo:
+        arguments = name, build_graph, schedule, time_zone, options
+        return await pipelines.Registration(self.router, *arguments).save_pipeline()
+
+    async def submit_pipeline(
+        self,
+        pipeline_name: str | None = None,
+        /,
+        arguments: Mapping[str, Any] | None = None,
+        **options: Unpack[pipelines.PipelineRunKeywords],
+    ) -> AsyncRun:
+        outcome = await pipelines.submit_pipeline(self.router, pipeline_name, arguments, options)
+        return AsyncRun(self.router, *outcome)
+
+    async def get_pipeline(
+        self, name: str, *, timeout: float | None = REQUEST_TIMEOUT_S
+    ) -> PipelineInfo:
+        return await pipelines.get_pipeline(self.router, name, Deadline(timeout))
+
+    async def list_pipelines(
+        self, *, timeout: float | None = REQUEST_TIMEOUT_S
+    ) -> list[PipelineInfo]:
+        return await pipelines.list_pipelines(self.router, Deadline(timeout))
+
+    async def delete_pipeline(
+        self, name: str, *, timeout: float | None = REQUEST_TIMEOUT_S
+    ) -> None:
+        await pipelines.delete_pipeline(self.router, name, Deadline(timeout))
 
     async def _list_run_page(
         self, request: ListRuns, timeout_s: float, allow_partial: bool

@@ -2,7 +2,7 @@
 
 import functools
 import weakref
-from collections.abc import Coroutine, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack, overload
@@ -17,6 +17,7 @@ from caravel.client.options import (
     split_options,
 )
 from caravel.client.persisted_runs import PersistedRuns
+from caravel.client.pipelines import PipelineRunKeywords, Registration, RegistrationKeywords
 from caravel.client.retention import RunRetention
 from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
@@ -26,6 +27,7 @@ from caravel.configuration.cluster_file import (
     resolve_cluster_file,
 )
 from caravel.protocol.client_messages import PoolInfo, RunInfo, RunStatus
+from caravel.protocol.pipeline_info import PipelineInfo
 from caravel.protocol.usage_messages import UserUsage
 
 if TYPE_CHECKING:
@@ -202,6 +204,51 @@ class Client:
     def list_pools(self, *, timeout: float | None = REQUEST_TIMEOUT_S) -> list[PoolInfo]:
         """Return the pools that have had a worker, and those that unfinished runs name."""
         return self._run_coroutine(self._async_client.list_pools(timeout=timeout))
+
+    def register_pipeline(
+        self,
+        name: str,
+        build_graph: Callable[..., Any],
+        *,
+        schedule: str | None = None,
+        time_zone: str = "UTC",
+        **options: Unpack[RegistrationKeywords],
+    ) -> PipelineInfo:
+        """Save a function that returns a graph, as the next version of the pipeline `name`.
+
+        `schedule` is a cron expression in `time_zone`. A parameter named `scheduled_time` gets the
+        run's time as a `datetime`. `options` are those of `submit`, for the pipeline's runs. With
+        `shared`, every user may also submit it.
+        """
+        arguments = name, build_graph, schedule, time_zone, options
+        registration = Registration(self._async_client.router, *arguments)
+        return self._run_coroutine(registration.save_pipeline())
+
+    def submit_pipeline(
+        self,
+        pipeline_name: str | None = None,
+        /,
+        arguments: Mapping[str, Any] | None = None,
+        **options: Unpack[PipelineRunKeywords],
+    ) -> Run[Any]:
+        """Save a run of a pipeline's latest version. `arguments` has JSON values, by parameter.
+
+        `options` are those of `submit`, and replace the registered ones. `name` is the run's.
+        """
+        submission = self._async_client.submit_pipeline(pipeline_name, arguments, **options)
+        return Run(self._run_coroutine(submission), self._run_coroutine)
+
+    def get_pipeline(self, name: str, *, timeout: float | None = REQUEST_TIMEOUT_S) -> PipelineInfo:
+        """Return the pipeline `name`, or raise `PipelineNotFoundError`."""
+        return self._run_coroutine(self._async_client.get_pipeline(name, timeout=timeout))
+
+    def list_pipelines(self, *, timeout: float | None = REQUEST_TIMEOUT_S) -> list[PipelineInfo]:
+        """Return by name the user's pipelines and the shared ones. An admin gets all."""
+        return self._run_coroutine(self._async_client.list_pipelines(timeout=timeout))
+
+    def delete_pipeline(self, name: str, *, timeout: float | None = REQUEST_TIMEOUT_S) -> None:
+        """Delete a pipeline and its schedule. Its runs continue, and keep its code."""
+        self._run_coroutine(self._async_client.delete_pipeline(name, timeout=timeout))
 
     def _compute_dask_graph(
         self,

@@ -28,13 +28,14 @@ from caravel.protocol.identifiers import (
     get_shard_index,
 )
 from caravel.protocol.key_buckets import select_key_shard
+from caravel.protocol.pipeline_messages import SubmitPipeline
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.run_data_messages import RunImports, list_stored_imports
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.distributions import describe_used_versions
-from caravel.store_client.connection import get_new_run_id
+from caravel.store_client.connection import Submission, get_new_run_id
 from caravel.store_client.key_requests import MIN_REPLY_TIME_S, call_key_owner
 
 STALE_RECEIPTS_DELAY_S = 0.05
@@ -178,19 +179,22 @@ def _select_fixed_shard(
     return max(sizes, key=sizes.__getitem__, default=None)
 
 
-async def send_until_admitted(router: ShardRouter, request: RetryRun, deadline: Deadline) -> RunId:
+async def send_until_admitted(
+    router: ShardRouter, request: RetryRun | SubmitPipeline, deadline: Deadline
+) -> RunId:
     """Send `request`, and again after each overload hint that fits within `deadline`."""
     while True:
         try:
             return await _send_submission(router, request, deadline)
         except ClusterOverloadedError as error:
             await _wait_after_overload(error, deadline)
-        request.new_run_id = generate_retry_run_id(request.run_id)
+        if isinstance(request, RetryRun):
+            request.new_run_id = generate_retry_run_id(request.run_id)
+        else:
+            request.run_id = generate_run_id(get_shard_index(request.run_id))
 
 
-async def _send_submission(
-    router: ShardRouter, request: SubmitRun | RetryRun, deadline: Deadline
-) -> RunId:
+async def _send_submission(router: ShardRouter, request: Submission, deadline: Deadline) -> RunId:
     shard_index = get_shard_index(request.run_id)
     try:
         return RunId(await router.call(shard_index, request, RunId, deadline.remaining_s))

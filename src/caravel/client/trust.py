@@ -98,7 +98,7 @@ def require_readable_output(run_id: RunId, output: OutputReference) -> None:
 
 
 def create_value_loader(router: ShardRouter, info: RunInfo) -> ValueLoader:
-    return ValueLoader(info.id, info.user, router.credentials.principal.name)
+    return ValueLoader(info.id, info.get_code_owner(), router.credentials.principal.name)
 
 
 async def check_imported_outputs(

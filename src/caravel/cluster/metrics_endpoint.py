@@ -23,7 +23,7 @@ from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.protocol.limits import MAX_METRICS_CONNECTION_COUNT
 from caravel.transport.addresses import bind_socket, select_listen_address, split_address
 from caravel.transport.credentials import Credentials
-from caravel.transport.metrics import LATENCY_BOUNDS_S, LatencyHistogram, NodeMetrics
+from caravel.transport.metrics import LatencyHistogram, NodeMetrics
 
 _SOCKET_TIMEOUT_S = 2.0
 
@@ -86,7 +86,7 @@ def _add_values(
 def _add_histogram(family: Metric, histogram: LatencyHistogram, node_name: str) -> None:
     labels = {"node": node_name, **histogram.labels}
     for bound_s, count in zip(
-        LATENCY_BOUNDS_S, itertools.accumulate(histogram.counts), strict=True
+        histogram.bounds_s, itertools.accumulate(histogram.counts), strict=True
     ):
         family.add_sample(
             f"{family.name}_bucket", labels | {"le": str(bound_s).replace("inf", "+Inf")}, count

@@ -32,6 +32,7 @@ from caravel.protocol.run_data_messages import FollowLogs
 DISPLAYED_FAILURE_COUNT = 100
 DISPLAYED_RUNNING_TASK_COUNT = 20
 DISPLAYED_RETRY_COUNT = 10
+DISPLAYED_PIPELINE_COUNT = 100
 # Longer than an election, and short enough that a page soon reports an outage.
 STATUS_TIMEOUT_S = 2.0
 USAGE_TIMEOUT_S = 5.0
@@ -121,6 +122,14 @@ class DashboardApi:
 
     async def get_cluster(self, request: Request) -> Response:
         return _build_json_response(await self._monitor.get_report())
+
+    async def search_pipelines(self, request: Request) -> Response:
+        text = request.query_params.get("search", "").strip().lower()
+        pipelines = await self._client.list_pipelines(timeout=USAGE_TIMEOUT_S)
+        matches = [x for x in pipelines if text in x.name.lower() or text in x.user.lower()]
+        return _build_json_response(
+            {"pipelines": matches[:DISPLAYED_PIPELINE_COUNT], "count": len(pipelines)}
+        )
 
     async def get_usage(self, request: Request) -> Response:
         try:

@@ -87,6 +87,7 @@ def build_app(cluster_file: Path, token: str) -> Starlette:
             Route("/api/runs/{run_id}/failures", api.get_failures),
             Route("/api/runs/{run_id}/cancel", api.cancel_run, methods=["POST"]),
             Route("/api/runs/{run_id}/retry", api.retry_run, methods=["POST"]),
+            Route("/api/pipelines", api.search_pipelines),
             Route("/api/usage", api.get_usage),
             Route("/api/cluster", api.get_cluster),
         ],

@@ -9,6 +9,7 @@ from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.key_buckets import TakeKeys
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.membership import MemberChange, Membership
+from caravel.protocol.pipeline_messages import PipelineOrigin, PipelineRequest
 from caravel.protocol.plan import Plan
 from caravel.protocol.resources import DEFAULT_POOL, Resources
 from caravel.protocol.run_data_messages import (
@@ -151,6 +152,11 @@ class RunInfo(Record):
     rerun_reasons: list[RerunReason] = []
     pool_slot_count: int = 0  # At the submission. It is 0 for a run from before 0.4.0.
     stored_sizes: dict[str, int] = {}  # By reason, the bytes of outputs that it has stored.
+    pipeline: PipelineOrigin | None = None
+
+    def get_code_owner(self) -> str:
+        """Return the user who may read the run's code, and whom a reader of its values trusts."""
+        return self.pipeline.user if self.pipeline else self.user
 
     def __post_init__(self) -> None:
         # Also called on decoding: the history of 0.2.1 lacks the field.
@@ -542,6 +548,7 @@ RequestBody = (
     | ListUsage
     | CountHeldSlots
     | ListTaskCalls
+    | PipelineRequest
 )
 
 

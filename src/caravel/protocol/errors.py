@@ -45,6 +45,10 @@ class RunNotFoundError(CaravelError, LookupError):
     """No run has the given ID."""
 
 
+class PipelineNotFoundError(CaravelError, LookupError):
+    """No pipeline has the given name."""
+
+
 class RunStateError(CaravelError):
     """The operation is not valid in the run's current status."""
 

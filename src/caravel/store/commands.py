@@ -14,6 +14,7 @@ from caravel.protocol.client_messages import (
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.key_buckets import KeyRow
+from caravel.protocol.pipeline_messages import DeletePipeline
 from caravel.protocol.plan import Plan
 from caravel.protocol.resources import Resources
 from caravel.protocol.run_data_messages import RunImports
@@ -23,6 +24,7 @@ from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.versions import remove_format_version
 from caravel.protocol.worker_messages import AnyTaskCommand
 from caravel.store.blobs.ledger import CollectBlobs
+from caravel.store.pipelines.commands import AdvanceSchedule, PutPipeline
 from caravel.store.runs.record import RunHeader
 from caravel.store.runs.restore_plans import PlanRestores
 from caravel.store.runs.rules import CURRENT_RULES, VERSION_1_RULES, ApplyRules
@@ -39,6 +41,7 @@ class AddRun(Message):
     graph_fingerprint: bytes = b""
     imports: RunImports | None = None
     copy_receipts: dict[BlobId, list[BlobReceipt]] = {}  # Of the imports from other shards.
+    schedule_step: AdvanceSchedule | None = None  # The run is saved only if its time was due.
 
 
 class AddRetry(Message):
@@ -108,6 +111,9 @@ ClientOperation = (
     | JoinParts
     | ReserveKey
     | AddPin
+    | PutPipeline
+    | DeletePipeline
+    | AdvanceSchedule
     | FenceKeys
     | AddKeys
 )

@@ -29,6 +29,7 @@ from caravel.store.leader.admission import describe_full_disk
 from caravel.store.leader.client_gateway import send_error, send_reply
 from caravel.store.leader.permissions import require_node
 from caravel.store.leader.pool_reports import build_pool_metrics, list_pools
+from caravel.store.pipelines.metrics import collect_run_metrics
 from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
 from caravel.store_client.standby import get_standby_channel
@@ -259,7 +260,15 @@ class ReplicaEndpoints:
         if leader:
             pools = list_pools(self._replica.state, leader.workers.registry)
             labelled_values = build_pool_metrics(pools) + await self._collect_usage_values()
-        return NodeMetrics(values, status.health_problem, labelled_values=labelled_values)
+            labelled_values += await collect_run_metrics(
+                status.shard_index, self._replica.state.pipelines, leader.schedules.get_time()
+            )
+        return NodeMetrics(
+            values,
+            status.health_problem,
+            histograms=[self._replica.run_latencies],
+            labelled_values=labelled_values,
+        )
 
     async def _collect_usage_values(self) -> list[tuple[dict[str, str], dict[str, float]]]:
         """Count only finished runs, so that no counter decreases."""

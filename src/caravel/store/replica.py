@@ -7,7 +7,7 @@ from pathlib import Path
 
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.blob_pins import is_pin_id
-from caravel.protocol.client_messages import SetShardAddresses
+from caravel.protocol.client_messages import RunStatus, SetShardAddresses
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.membership import Role
 from caravel.protocol.shard_map import ShardMap
@@ -22,6 +22,7 @@ from caravel.store.file_checks import FileChecker
 from caravel.store.history.run_history import RunHistory
 from caravel.store.identity import build_shard_identity
 from caravel.store.leader.service import LeaderService
+from caravel.store.pipelines.metrics import RUN_LATENCY_BOUNDS_S
 from caravel.store.snapshot_files import (
     HISTORY_FILE_NAME,
     read_snapshot,
@@ -30,6 +31,7 @@ from caravel.store.snapshot_files import (
 )
 from caravel.store.state import ShardSnapshot, ShardState
 from caravel.transport.listener import Listener
+from caravel.transport.metrics import LatencyHistogram
 from caravel.transport.shared_reader import SharedReader
 
 
@@ -52,6 +54,9 @@ class Replica:
         self.on_leadership_loss: Callable[[], None] = lambda: None
         self.on_leadership_gain: Callable[[], None] = lambda: None
         self.leader_commit_count = self.leader_round_count = 0  # Over all terms of this process.
+        self.run_latencies = LatencyHistogram(
+            "run_latency_seconds", {"shard": str(shard_index)}, bounds_s=RUN_LATENCY_BOUNDS_S
+        )
         self.worker_reader = SharedReader()
         self._config = config
         self._listener = listener
@@ -126,6 +131,10 @@ class Replica:
             self.leader_commit_count += self.state.table.committed_task_count - previous_count
             self.leader_round_count += 1
             self.leader.handle_effects(effects)
+            for result in effects.final_results:
+                if result.info.status is RunStatus.COMPLETED:
+                    latency_s = batch.proposed_at - result.info.submitted_at
+                    self.run_latencies.add_sample(max(latency_s, 0.0))
         if effects.has_deleted_run:
             self.raft.request_erasure()
         for collection in effects.collections:

@@ -19,6 +19,7 @@ from caravel.protocol.client_messages import (
     WithdrawRun,
 )
 from caravel.protocol.errors import (
+    PermissionDeniedError,
     RunNotFoundError,
     RunStateError,
     StaleReceiptsError,
@@ -26,6 +27,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.key_buckets import WITHDRAWN_USER
+from caravel.protocol.pipeline_messages import DeletePipeline
 from caravel.protocol.resources import Resources, has_resources
 from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.shard_map import ShardVersion
@@ -56,6 +58,8 @@ from caravel.store.commands import (
 )
 from caravel.store.history.run_history import HistoryState, RunHistory
 from caravel.store.key_ownership import KeyMove, KeyOwnership
+from caravel.store.pipelines.commands import AdvanceSchedule, PutPipeline
+from caravel.store.pipelines.table import PipelineSnapshot, PipelineTable
 from caravel.store.run_capture import RunCapture
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.needs import disown_tasks
@@ -83,6 +87,7 @@ class ShardSnapshot(Record):
     pool_resources: dict[str, Resources] = msgspec.field(default_factory=dict)
     fenced_key_moves: list[KeyMove] = msgspec.field(default_factory=list)
     received_key_moves: list[KeyMove] = msgspec.field(default_factory=list)
+    pipelines: PipelineSnapshot = msgspec.field(default_factory=PipelineSnapshot)
 
 
 @dataclasses.dataclass(slots=True)
@@ -132,6 +137,8 @@ class ShardState:
         self._active_blob_counts = Counter(
             blob_id for run in self.table.runs.values() for blob_id in list_blob_ids(run.record)
         )
+        self.pipelines = PipelineTable(self._context, snapshot.pipelines)
+        self._active_blob_counts.update(self.pipelines.list_blob_ids())
 
     def create_snapshot(self, table_snapshot: RunTableSnapshot | None = None) -> ShardSnapshot:
         return ShardSnapshot(
@@ -144,6 +151,7 @@ class ShardState:
             list(self._operation_parts),
             dict(self.pool_capacities),
             pool_resources=dict(self.pool_resources),
+            pipelines=self.pipelines.create_snapshot(),
             fenced_key_moves=sorted(self.keys.fenced_moves),
             received_key_moves=sorted(self.keys.received_moves),
         )
@@ -205,6 +213,7 @@ class ShardState:
             self._remove_references(blob_ids)
             self._effects.final_results.append(result)
             self._cache_finished_run(result.info.id)
+            self.pipelines.record_finished_run(result.info)
         context.finished_records.clear()
 
     def _remove_references(self, blob_ids: list[BlobId]) -> None:
@@ -288,12 +297,33 @@ class ShardState:
                 return self._add_pin(operation)
             case DeleteRun(run_id):
                 return self._delete_run(run_id)
+            case PutPipeline():
+                return self._put_pipeline(operation)
+            case DeletePipeline():
+                self.pipelines.delete_pipeline(operation)
+                self._effects.has_deleted_run = True
+            case AdvanceSchedule():
+                self.pipelines.advance_schedule(operation)
             case SetShardAddresses():
                 self._set_shard_addresses(operation)
             # A revocation is permanent, so a delayed repeat of the grant cannot undo it.
             case PutUser(user) if not self.is_revoked(user.credential_id):
                 self.users[user.credential_id] = user
+                if user.is_revoked:
+                    self.pipelines.apply_revocation(user, self.users)
         return None
+
+    def _put_pipeline(self, operation: PutPipeline) -> Outcome:
+        definition = operation.definition
+        if self.pipelines.has_registration(definition):
+            return None
+        if self.is_revoked(operation.credential_id):
+            return PermissionDeniedError(f"credential_id={operation.credential_id} is revoked")
+        blob_ids = definition.plan.stored_blob_ids
+        if not self.ledger.are_receipts_current(operation.receipts, blob_ids):
+            return StaleReceiptsError(f"the receipts of pipeline={definition.name} are outdated")
+        self._effects.has_deleted_run |= definition.name in self.pipelines.pipelines
+        return self.pipelines.put_pipeline(operation)
 
     def _set_shard_addresses(self, entry: SetShardAddresses) -> None:
         previous = self.shard_entries.get(entry.shard_index)
@@ -311,13 +341,18 @@ class ShardState:
                 f"run_id={header.run_id} was not saved: its blob receipts are outdated; "
                 "upload the blobs again"
             )
+        if (step := operation.schedule_step) and not self.pipelines.advance_schedule(step):
+            return RunStateError(f"time={step.due_at} of pipeline={step.name} is no longer due")
         self._add_key(operation)
+        self.pipelines.record_new_run(header)
         self.table.add_run(header, plan, imports=operation.imports)
         self._effects.added_run_ids.append(header.run_id)
         return header.run_id
 
     def _has_all_blobs(self, operation: AddRun) -> bool:
         """An imported blob needs no receipts while another run's reference keeps it."""
+        if operation.header.pipeline is not None:  # So does a pipeline's reference.
+            return all(map(self._active_blob_counts.__contains__, operation.plan.stored_blob_ids))
         are_current = self.ledger.are_receipts_current
         if operation.imports is not None:
             blob_ids = list_stored_imports(operation.imports.list_outputs()).keys()

@@ -25,6 +25,7 @@ from caravel.protocol.client_messages import (
 )
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_PENDING_REQUEST_COUNT, MAX_SUBMISSION_SIZE
+from caravel.protocol.pipeline_messages import SubmitPipeline
 from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.protocol.shard_map import ShardMap
 from caravel.store_client.leader_link import LeaderLink
@@ -34,6 +35,7 @@ from caravel.transport.handshake import get_shard_channel
 
 PING_INTERVAL_S = 0.4
 MAX_IN_FLIGHT_REQUEST_COUNT = 1024  # Other than watches that wait for their run.
+Submission = SubmitRun | RetryRun | SubmitPipeline
 _PING = Request(0, PingLeader())
 
 
@@ -118,7 +120,7 @@ class ShardConnection:
                 try:
                     value = await self._exchange_messages(call)
                 except errors.CaravelError:
-                    if not (call.is_refusal_uncertain and isinstance(body, SubmitRun | RetryRun)):
+                    if not (call.is_refusal_uncertain and isinstance(body, Submission)):
                         raise
                     if not await self._withdraw_submission(call, get_new_run_id(body)):
                         raise
@@ -221,13 +223,13 @@ class ShardConnection:
             self._schedule_ping()
 
 
-def get_new_run_id(request: SubmitRun | RetryRun) -> RunId:
-    return request.run_id if isinstance(request, SubmitRun) else request.new_run_id
+def get_new_run_id(request: Submission) -> RunId:
+    return request.new_run_id if isinstance(request, RetryRun) else request.run_id
 
 
 def _build_unavailable_error(call: _PendingCall, reason: str) -> errors.ClusterUnavailableError:
     body = call.request.body
-    if not isinstance(body, SubmitRun | RetryRun):
+    if not isinstance(body, Submission):
         return errors.ClusterUnavailableError(reason)
     if not call.send_count:
         return errors.ClusterUnavailableError(f"the run was not saved: {reason}")

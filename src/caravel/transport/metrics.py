@@ -20,15 +20,19 @@ LATENCY_BOUNDS_S = (
 
 
 class LatencyHistogram(msgspec.Struct):
-    """`counts[index]` samples are at most `LATENCY_BOUNDS_S[index]`, and above the bound before."""
+    """`counts[index]` samples are at most `bounds_s[index]`, and above the bound before."""
 
     name: str
     labels: dict[str, str]
-    counts: list[int] = msgspec.field(default_factory=lambda: [0] * len(LATENCY_BOUNDS_S))
+    counts: list[int] = []
     sum_s: float = 0.0
+    bounds_s: tuple[float, ...] = LATENCY_BOUNDS_S
+
+    def __post_init__(self) -> None:
+        self.counts = self.counts or [0] * len(self.bounds_s)
 
     def add_sample(self, latency_s: float) -> None:
-        self.counts[bisect.bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
+        self.counts[bisect.bisect_left(self.bounds_s, latency_s)] += 1
         self.sum_s += latency_s
 
 

@@ -1,5 +1,6 @@
 // Routing. A page has `elements`, and the `pollers` that keep them current.
 import { createClusterPage } from "./cluster_page.js";
+import { createPipelinesPage } from "./pipelines_page.js";
 import { createRunPage } from "./run_page.js";
 import { createRunsPage } from "./runs_page.js";
 import { createUsagePage } from "./usage_page.js";
@@ -18,6 +19,7 @@ function saveScrollPosition() {
 
 function createPage(section, runId) {
   if (section === "cluster") return createClusterPage();
+  if (section === "pipelines") return createPipelinesPage();
   if (section === "usage") return createUsagePage();
   return runId ? createRunPage(runId) : createRunsPage();
 }

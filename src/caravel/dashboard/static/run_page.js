@@ -75,6 +75,7 @@ export function createRunPage(runId) {
       Submitted: formatTime(info.submitted_at),
       User: info.user,
       Pool: info.pool,
+      ...(info.pipeline && { Pipeline: `${info.pipeline.name} v${info.pipeline.version}` }),
       ...(info.reused_count && { "Reused tasks": formatCount(info.reused_count) }),
       ...(info.failed_count && { "Failed tasks": formatCount(info.failed_count) }),
       ...(!isFinal && { "Running tasks": formatCount(running_task_count) }),

@@ -13,6 +13,7 @@ from caravel.protocol import errors, limits
 from caravel.protocol.identifiers import WorkerId, get_worker_address
 from caravel.protocol.key_buckets import TakeKeys
 from caravel.protocol.pages import take_page
+from caravel.protocol.pipeline_messages import PipelineRequest, SubmitPipeline
 from caravel.protocol.run_data_messages import (
     FollowLogs,
     ListFailures,
@@ -32,6 +33,7 @@ from caravel.store.leader.permissions import (
     require_node,
     require_owner,
 )
+from caravel.store.leader.pipeline_requests import PipelineRequests
 from caravel.store.leader.pool_reports import AutoscalerReports, list_pools
 from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.submissions import RunSubmissions
@@ -74,6 +76,7 @@ class ClientGateway:
         batcher: CommandBatcher,
         workers: WorkerGateway,
         submissions: RunSubmissions,
+        pipelines: PipelineRequests,
     ) -> None:
         self.queries = RunQueries(state, raft, workers.registry, workers.running_tasks)
         self.queries.describe_task_hold = batcher.describe_task_hold
@@ -85,6 +88,7 @@ class ClientGateway:
         self._worker_reports = workers.reports
         self._autoscaler_reports = AutoscalerReports(state, workers.registry)
         self._submissions = submissions
+        self._pipelines = pipelines
         self._running_tasks = workers.running_tasks
         self._tasks: set[asyncio.Task[None]] = set()
         self._submission_tasks = weakref.WeakValueDictionary[str, asyncio.Task[None]]()
@@ -115,7 +119,11 @@ class ClientGateway:
         tasks.add(task)
         task.add_done_callback(tasks.discard)
         match request.body:
-            case messages.SubmitRun(run_id=run_id) | messages.RetryRun(new_run_id=run_id):
+            case (
+                messages.SubmitRun(run_id=run_id)
+                | messages.RetryRun(new_run_id=run_id)
+                | SubmitPipeline(run_id=run_id)
+            ):
                 self._submission_tasks[run_id] = task
 
     def cancel_watches(self, connection: Connection) -> None:
@@ -146,6 +154,8 @@ class ClientGateway:
 
     async def _execute_request(self, connection: Connection, body: messages.RequestBody) -> Any:
         principal = connection.principal
+        if isinstance(body, PipelineRequest):
+            return await self._pipelines.execute_request(principal, connection.signing_key, body)
         issue_token = functools.partial(create_read_token, connection.signing_key, principal)
         match body:
             case messages.SubmitRun():
@@ -158,7 +168,7 @@ class ClientGateway:
                 return await self._submissions.withdraw_run(body)
             case messages.WatchRun():
                 result = await self.queries.watch_run(principal, body)
-                return redact_code(principal, result.info.user, result)
+                return redact_code(principal, result.info.get_code_owner(), result)
             case messages.ListRuns():
                 return await self.queries.list_runs(principal, body)
             case ListUsage():
@@ -178,18 +188,18 @@ class ClientGateway:
                 return await self._follow_logs(principal, run_id, start)
             case WatchOutputs():
                 result = await self.queries.watch_outputs(principal, body)
-                return redact_code(principal, result.info.user, result)
+                return redact_code(principal, result.info.get_code_owner(), result)
             case ListFailures(run_id, start, stop):
                 record, graph = await self.queries.read_graph(principal, run_id)
                 page = list_failures(record, graph, start, stop)
-                return redact_code(principal, record.header.user, page)
+                return redact_code(principal, record.header.get_code_owner(), page)
             case ListTaskCalls(run_id, task_indices):
                 record, graph = await self.queries.read_graph(principal, run_id)
-                has_code = may_read_code(principal, record.header.user)
+                has_code = may_read_code(principal, record.header.get_code_owner())
                 return list_task_calls(record, graph, task_indices if has_code else [])
             case ReadTasks(run_id, task_indices):
                 record, graph = await self.queries.read_graph(principal, run_id)
-                has_code = may_read_code(principal, record.header.user)
+                has_code = may_read_code(principal, record.header.get_code_owner())
                 return read_task_definitions(record, graph, task_indices, issue_token, has_code)
             case messages.RetryRun(run_id, new_run_id):
                 if self._state.is_saved(new_run_id):

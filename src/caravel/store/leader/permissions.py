@@ -30,7 +30,7 @@ def require_owner(principal: Principal, owner: str, verb: str) -> None:
 
 
 def require_reader(principal: Principal, owner: str, is_shared: bool) -> None:
-    if not _may_read(principal, owner, is_shared):
+    if not may_read(principal, owner, is_shared):
         raise PermissionDeniedError(
             f"user={principal.name!r} may not read a private run of user={owner!r}; ask an admin, "
             "or ask the owner to submit it with shared=True or --shared"
@@ -39,8 +39,8 @@ def require_reader(principal: Principal, owner: str, is_shared: bool) -> None:
 
 def redact_run_info(principal: Principal, info: RunInfo) -> RunInfo:
     """Return `info`, or for another user's private run only the columns of `caravel runs`."""
-    if _may_read(principal, info.user, info.is_shared):
-        return redact_code(principal, info.user, info)
+    if may_read(principal, info.user, info.is_shared):
+        return redact_code(principal, info.get_code_owner(), info)
     # The public fields are listed, so that a new field is private.
     return RunInfo(
         id=info.id,
@@ -69,7 +69,7 @@ def redact_worker(principal: Principal, info: WorkerInfo) -> WorkerInfo:
 
 def may_read_code(principal: Principal, owner: str) -> bool:
     """Sharing a run does not share its code, variables and arguments."""
-    return _may_read(principal, owner, is_shared=False)
+    return may_read(principal, owner, is_shared=False)
 
 
 def redact_code(principal: Principal, owner: str, reply: ReplyT) -> ReplyT:
@@ -99,5 +99,5 @@ def _remove_exception(item: RunFailure) -> RunFailure:
     return replace(item, failure=replace(item.failure, pickled_exception=None))
 
 
-def _may_read(principal: Principal, owner: str, is_shared: bool) -> bool:
+def may_read(principal: Principal, owner: str, is_shared: bool) -> bool:
     return is_shared or principal.name == owner or principal.role != "user"

@@ -29,9 +29,12 @@ from caravel.store.leader.final_failures import FinalFailures
 from caravel.store.leader.key_transfers import KeyTransfers
 from caravel.store.leader.output_imports import OutputCopier
 from caravel.store.leader.peer_leaders import PeerLeaders
+from caravel.store.leader.pipeline_requests import PipelineRequests
+from caravel.store.leader.schedule_runner import ScheduleRunner
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.upload_allowances import UploadAllowances
 from caravel.store.leader.worker_gateway import TICK_INTERVAL_S, WorkerGateway
+from caravel.store.pipelines.replica_clocks import ReplicaClocks
 from caravel.store.state import BatchEffects, ShardState
 from caravel.store_client.blobs.client import BlobClient
 
@@ -110,7 +113,14 @@ class LeaderService:
         submissions = RunSubmissions(
             shard_index, state, raft, self.batcher, registry, self.admission, copier, self._keys
         )
-        self.clients = ClientGateway(state, raft, self.batcher, self.workers, submissions)
+        clocks = ReplicaClocks(shard_index, raft)
+        self.schedules = ScheduleRunner(state.pipelines, clocks, self.batcher, submissions)
+        pipelines = PipelineRequests(
+            shard_index, state, raft, self.batcher, submissions, self.schedules
+        )
+        self.clients = ClientGateway(
+            state, raft, self.batcher, self.workers, submissions, pipelines
+        )
         self.clients.queries.is_refusing_uploads = self._disks.is_refusing_uploads
         self._check_disk_space()
         self._schedule_tick()
@@ -135,6 +145,7 @@ class LeaderService:
         self._failures.close()
         self.batcher.close()
         self.clients.close()
+        self.schedules.close()
         self._keys.close()
         self.peers.close()
 
@@ -194,6 +205,7 @@ class LeaderService:
         self._exchange_backlogs()
         self._addresses.send_due_report()
         self._pins.handle_tick()
+        self.schedules.start_due_firings()
         self._check_disk_space()
         if self._disk_watchdog.detect_hang():
             self._transfer_leadership()

@@ -60,6 +60,7 @@ from caravel.store.leader.package_selection import (
 from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.pool_packages import index_templates, list_selected_workers
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
+from caravel.store.pipelines.runs import PipelineSource, build_pipeline_key
 from caravel.store.runs.record import RunHeader, RunRecord, encode_record
 from caravel.store.runs.retry_records import (
     checkpoint_mismatched_function,
@@ -104,7 +105,11 @@ class RunSubmissions:
         self._in_flight: dict[RunId | tuple[str, str], asyncio.Event] = {}
 
     async def submit_run(
-        self, principal: Principal, request: SubmitRun, issue_token: TokenIssuer
+        self,
+        principal: Principal,
+        request: SubmitRun,
+        issue_token: TokenIssuer,
+        source: PipelineSource | None = None,
     ) -> RunId:
         user = request.user or principal.name
         require_owner(principal, user, "submit")
@@ -118,6 +123,8 @@ class RunSubmissions:
             pool=parse_pool_name(request.pool),
         )
         header.is_shared = request.is_shared
+        header.pipeline = source.origin if source else None
+        requires_isolation = bool(principal.credential_id or (source and source.requires_isolation))
         header.parent_run_id = request.parent_run_id and parse_run_id(request.parent_run_id)
         header.reuse_of = request.reuse_of and parse_run_id(request.reuse_of)
         header.rerun_reasons = _validate_reasons(request.rerun_reasons)
@@ -143,11 +150,14 @@ class RunSubmissions:
             plan.templates = _replace_template_fields(
                 plan,
                 packages,
-                requires_isolation=bool(principal.credential_id),
-                client_key=_compute_client_key(principal, user, request.client_id),
+                requires_isolation=requires_isolation,
+                client_key=_compute_client_key(
+                    principal, header.get_code_owner(), request.client_id
+                ),
                 package_requirements=requirements,
             )
             operation = AddRun(header, plan, 0, request.receipts, key, fingerprint)
+            operation.schedule_step = source.schedule_step if source else None
             if _check_operation_size(operation, MAX_OPERATION_SIZE) > MAX_INLINE_VALIDATION_SIZE:
                 await asyncio.to_thread(validate_plan, plan)
             else:
@@ -170,9 +180,21 @@ class RunSubmissions:
             return operation
 
         self._check_header(header, key)
+        key = build_pipeline_key(key) if source else key
         if key is not None and not self._state.is_saved(header.run_id):
             await self._require_key_owner(header, key)
         return await self._save_run(header, plan, key, fingerprint, prepare_operation)
+
+    async def check_submission(self, request: SubmitRun) -> None:
+        """Raise if the options of `request` are invalid, or the workers cannot execute it."""
+        header = RunHeader(request.run_id, request.name, request.user or "", request.priority)
+        self._check_header(header, None)
+        request.requirements = parse_requirements(request.requirements)
+        request.plan.python_version = get_minor_version(request.python_version)
+        for selector in index_templates(request.plan.templates):
+            await self._check_workers(
+                request.plan, parse_pool_name(request.pool), request, selector
+            )
 
     async def find_keyed_run(
         self, principal: Principal, request: FindKeyedRun
@@ -236,7 +258,7 @@ class RunSubmissions:
         if change:
             header.rerun_reasons = [RerunReason("", "package", change, record.plan.task_count, 0)]
         # A retry has its own executors: their state may be what failed the run.
-        client_key = _compute_client_key(principal, header.user, new_run_id.encode())
+        client_key = _compute_client_key(principal, header.get_code_owner(), new_run_id.encode())
         templates = _replace_template_fields(record.plan, packages, client_key=client_key)
         plan = msgspec.structs.replace(record.plan, templates=templates)
         record = msgspec.structs.replace(record, plan=plan)

@@ -5,6 +5,7 @@ import msgspec
 from caravel.protocol.client_messages import RerunReason, RunFailure, RunStatus, TaskLog
 from caravel.protocol.edge_sets import get_input_bounds, get_successor_bounds, list_lengths
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.pipeline_messages import PipelineOrigin
 from caravel.protocol.plan import Plan, unpack_indices
 from caravel.protocol.ranges import clamp_execution_times
 from caravel.protocol.resources import DEFAULT_POOL
@@ -32,6 +33,10 @@ class RunHeader(Record):
     reuse_of: RunId | None = None
     rerun_reasons: list[RerunReason] = []
     pool_slot_count: int = 0
+    pipeline: PipelineOrigin | None = None
+
+    def get_code_owner(self) -> str:
+        return self.pipeline.user if self.pipeline else self.user
 
 
 class FirstAttempt(Record):

@@ -44,6 +44,7 @@ def build_run_info(
         failed_count=len(record.task_failures),
         reused_count=len(record.reused_indices),
         retry_of=header.retry_of,
+        pipeline=header.pipeline,
         reuse_of=header.reuse_of,
         rerun_reasons=header.rerun_reasons,
         pool_slot_count=header.pool_slot_count,

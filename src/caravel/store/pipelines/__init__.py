@@ -1,0 +1,1 @@
+"""Registered pipelines and their schedules."""
