@@ -41,6 +41,8 @@ class RunSummary(Record):
     tasks_per_slot: float = 0.0  # The run's uncommitted tasks per slot of its pool.
     # The key without the other runs of `user`. It orders those that have equal priorities.
     own_urgency_key: float = 0.0
+    max_slots: int = 0  # Of the user's lowest quota. Unless it is 0, a start needs a `SlotGrant`.
+    team: str = ""  # Set with `max_slots`. A user without a team is one of their own.
 
 
 class InputSummary(Record):

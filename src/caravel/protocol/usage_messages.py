@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.structs import Message, Record
 
@@ -35,6 +37,7 @@ class UserUsage(Record):
     slot_s: float = 0.0
     wait_s: float = 0.0
     stored_size: int = 0
+    team: str | None = None  # The user's current one.
 
 
 class ListUsage(Message):
@@ -63,9 +66,16 @@ def merge_usage(rows: Iterable[UserUsage]) -> list[UserUsage]:
     totals: dict[str, UserUsage] = {}
     for row in rows:
         total = totals.setdefault(row.user, UserUsage(row.user))
+        total.team = total.team or row.team
         total.run_count += row.run_count
         total.task_count += row.task_count
         total.slot_s += row.slot_s
         total.wait_s += row.wait_s
         total.stored_size += row.stored_size
     return sorted(totals.values(), key=lambda total: (-total.slot_s, total.user))
+
+
+def sum_usage_by_team(rows: Iterable[UserUsage]) -> list[UserUsage]:
+    """Return one row per team, whose `user` is empty. Users without a team have `team=None`."""
+    totals = merge_usage(replace(row, user=row.team or "") for row in rows)
+    return [replace(total, user="") for total in totals]

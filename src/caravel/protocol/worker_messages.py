@@ -9,6 +9,7 @@ from caravel.protocol.late_fetch_messages import FetchAlternatives, LateFetch
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
 from caravel.protocol.placement import Backlog, Load, RunSummary, TaskHandle, TaskProfile
+from caravel.protocol.quotas import SlotDemand, SlotGrant
 from caravel.protocol.recovery_messages import ListOutputs, StoredOutputs, UpdateLineageCopies
 from caravel.protocol.resources import DEFAULT_POOL, Need, Resources
 from caravel.protocol.shard_map import ShardMap
@@ -256,6 +257,7 @@ UnloggedMessage = (
     | RequestPin
     | LocateContent
     | ContentRead
+    | SlotDemand
 )
 WorkerToStore = AnyTaskCommand | UnloggedMessage
 
@@ -455,6 +457,7 @@ StoreToWorker = (
     | JoinOpened
     | SpeedVerdict
     | ProbeLink
+    | SlotGrant
     | Redirect
     | MembershipVersion
     | ShardMap

@@ -53,6 +53,7 @@ class RunQueries:
         running_tasks: RunningTaskReader,
     ) -> None:
         self.describe_task_hold: Callable[[], str | None] = lambda: None
+        self.describe_quota_wait: Callable[[RunId], str | None] = lambda run_id: None
         self.is_refusing_uploads: Callable[[RunId], bool] = lambda run_id: False
         self._slot_waits = SlotWaitDetector(registry, running_tasks)
         self._state = state
@@ -173,8 +174,10 @@ class RunQueries:
 
     def _add_stall_reason(self, info: RunInfo) -> RunInfo:
         if run := self._state.table.runs.get(info.id):
-            info.stall_reason = self.describe_task_hold() or describe_stall(
-                run.record, self._registry, self._state.pool_capacities
+            info.stall_reason = (
+                self.describe_task_hold()
+                or self.describe_quota_wait(info.id)
+                or describe_stall(run.record, self._registry, self._state.pool_capacities)
             )
             if info.stall_reason is None and run.record.header.pool in self._get_deadlocked_pools():
                 info.stall_reason = DEADLOCK_REASON

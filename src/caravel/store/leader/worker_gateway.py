@@ -14,6 +14,7 @@ from caravel.protocol.late_fetch_messages import LateFetch
 from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import Load, TaskHandle
 from caravel.protocol.plan import Plan
+from caravel.protocol.quotas import SlotDemand
 from caravel.protocol.recovery_messages import StoredOutputs
 from caravel.protocol.speeds import SpeedReport
 from caravel.protocol.tasks import AttemptFailure, TaskSpec
@@ -123,6 +124,8 @@ class WorkerGateway:
         self.describe_excess: Callable[[RunId, Plan], str | None] = lambda run_id, plan: None
         self.add_failure: Callable[[FailAttempt], None] = batcher.add_command
         self.on_activity: Callable[[], None] = lambda: None
+        self.on_slot_demand: Callable[[WorkerSession, SlotDemand], None] = lambda *_: None
+        self.on_session_end: Callable[[WorkerSession], None] = lambda session: None
         self.compute_upload_allowance: Callable[[int, int], tuple[int, int]] = lambda *_: (0, 0)
         self._state = state
         self._batcher = batcher
@@ -324,6 +327,7 @@ class WorkerGateway:
                 add_command(message)
 
         def handle_close() -> None:
+            self.on_session_end(session)
             if self.registry.sessions.get(worker_id) is session:
                 self.reports.record_disconnect(session)
                 self.registry.remove_session(worker_id)
@@ -375,6 +379,8 @@ class WorkerGateway:
                 # A reply before its release would confirm tasks that the worker is about to lose.
                 if worker_id not in self._releasing_ids:
                     self._answer_heartbeat(session)
+            case SlotDemand():
+                self.on_slot_demand(session, message)
             case SpeedReport():
                 self.speeds.handle_report(session, message)
             case Delegate():

@@ -5,12 +5,14 @@ from collections.abc import Callable
 
 from caravel.protocol.client_messages import DEADLOCK_REASON, SLOT_WAIT_REASON
 from caravel.protocol.identifiers import RunId, get_shard_index
+from caravel.protocol.quotas import QUOTA_WAIT_TEXT
 from caravel.protocol.tasks import AttemptFailure, OutputReference, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.inputs import InputRequests
 from caravel.worker.scheduling.placement import Placer
+from caravel.worker.scheduling.quotas import QuotaThrottle
 from caravel.worker.scheduling.reservations import list_reservation_ends
 from caravel.worker.scheduling.resource_starts import ResourceStarter
 from caravel.worker.scheduling.restores import RestoreTracker
@@ -64,9 +66,10 @@ class Dispatcher:
         self.restores = RestoreTracker(state, host, runner, commands, on_change)
         self.short_tasks = ShortTaskBatcher(state, host, runner, on_change)
         self.executed_task_count = 0
-        self._suspender = Suspender(state, host, runner, self.inputs, self._start_task)
+        quotas = self.quotas = QuotaThrottle(state, host, self.inputs)
+        self._suspender = Suspender(state, host, runner, self.inputs, quotas, self._start_task)
         self._resource_starter = ResourceStarter(
-            state, self.inputs, self._start_task, self._suspender.has_slots_for
+            state, self.inputs, quotas, self._start_task, self._suspender.has_slots_for
         )
         self._state = state
         self._host = host
@@ -82,10 +85,14 @@ class Dispatcher:
             self._queue_deferred_tasks()
         state = self._state
         blocked_task = self._resource_starter.start_tasks() if state.resources.task_count else None
-        if blocked_task is None or state.free_slot_count <= 0:
-            while state.queue.first_runs and self._dequeue_task():
-                pass
+        has_dequeued = blocked_task is None or state.free_slot_count <= 0
+        while has_dequeued:
+            if state.changed_quota_runs:
+                self.quotas.update_throttles()
+            has_dequeued = bool(state.queue.first_runs) and self._dequeue_task()
         self._suspender.reassign_slots(blocked_task)
+        if state.changed_quota_runs:
+            self.quotas.report_demands()
 
     def expire_states(self) -> None:
         """Keep a stalled shard or transfer from holding up the tasks of other runs."""
@@ -138,6 +145,7 @@ class Dispatcher:
                     task.cpu_count <= free_count
                     and task.spec.template.memory_size <= state.unreserved_memory_size
                     and (not state.suspended_tasks or self._suspender.has_slots_for(task))
+                    and (not task.run.max_slots or self.quotas.can_start(task))
                     and not self._is_slot_reserved(task, fetching_tasks)
                 ):
                     self._start_task(task)
@@ -264,6 +272,8 @@ class Dispatcher:
     def handle_run_wait(self, spec: TaskSpec, stall_reason: str | None, pool: str) -> None:
         if task := self._find_task(spec):
             task.run_wait_at = self._host.get_time()
+            if task.run.max_slots and (stall_reason or "").startswith(QUOTA_WAIT_TEXT):
+                self.handle_slot_released(spec)
         if (pool == self._state.resources.pool or self._has_queued_nested_run(spec.run_id)) and (
             stall_reason == DEADLOCK_REASON
             or (stall_reason == SLOT_WAIT_REASON and self._is_blocked_by_run_waits())

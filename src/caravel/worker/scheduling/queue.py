@@ -38,14 +38,14 @@ class TaskQueue:
     """Runs in order of urgency, except that a user's own runs follow their priorities first."""
 
     def __init__(self) -> None:
-        self.task_count = 0
+        self.task_count = 0  # Without those of throttled runs.
         self.first_runs: list[LocalRun] = []  # Of each user, in order of urgency.
         self.recovery_tasks: dict[LocalTask, None] = {}  # Those that may precede other runs.
         self._runs_by_user: dict[str, list[LocalRun]] = {}
 
     def add_task(self, task: LocalTask) -> None:
         run = task.run
-        self.task_count += 1
+        self.task_count += not run.is_throttled
         if task.spec.is_recovery and len(self.recovery_tasks) < MAX_LEADING_TASK_COUNT:
             self.recovery_tasks[task] = None
         run.queued_slot_count += task.slot_count
@@ -55,7 +55,7 @@ class TaskQueue:
 
     def remove_task(self, task: LocalTask) -> None:
         run = task.run
-        self.task_count -= 1
+        self.task_count -= not run.is_throttled
         if self.recovery_tasks:
             self.recovery_tasks.pop(task, None)
         run.queued_slot_count -= task.slot_count
@@ -66,8 +66,15 @@ class TaskQueue:
         else:
             remove_sorted(run.queued_tasks, task, get_task_order)
 
+    def set_throttled(self, run: LocalRun, is_throttled: bool) -> None:
+        if is_throttled != run.is_throttled:
+            self.detach_run(run)
+            run.is_throttled = is_throttled
+            self.task_count += -len(run.queued_tasks) if is_throttled else len(run.queued_tasks)
+            self.attach_run(run)
+
     def attach_run(self, run: LocalRun) -> None:
-        if run.is_suspended or not run.queued_tasks:
+        if run.is_suspended or run.is_throttled or not run.queued_tasks:
             return
         runs = self._runs_by_user.setdefault(run.user, [])
         insert_sorted(runs, run, _get_priority_order)
@@ -78,7 +85,7 @@ class TaskQueue:
 
     def detach_run(self, run: LocalRun) -> None:
         """Take `run` out of the order, so that the fields that order it can change."""
-        if run.is_suspended or not run.queued_tasks:
+        if run.is_suspended or run.is_throttled or not run.queued_tasks:
             return
         runs = self._runs_by_user[run.user]
         if runs[0] is run:
@@ -95,7 +102,7 @@ class TaskQueue:
         return self.first_runs[0].queued_tasks[0] if self.first_runs else None
 
     def list_leading_tasks(self) -> list[LocalTask]:
-        tasks = [task for task in self.recovery_tasks if not task.run.is_suspended]
+        tasks = [x for x in self.recovery_tasks if not (x.run.is_suspended or x.run.is_throttled)]
         return [
             task
             for task in tasks

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from caravel.worker.scheduling.inputs import InputRequests
+from caravel.worker.scheduling.quotas import QuotaThrottle
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import DEFERRED, QUEUED, RUNNABLE, LocalTask
 
@@ -17,11 +18,13 @@ class ResourceStarter:
         self,
         state: WorkerState,
         inputs: InputRequests,
+        quotas: QuotaThrottle,
         start_task: Callable[[LocalTask], None],
         has_slots_for: Callable[[LocalTask], bool],
     ) -> None:
         self._state = state
         self._inputs = inputs
+        self._quotas = quotas
         self._start_task = start_task
         self._has_slots_for = has_slots_for
 
@@ -46,6 +49,8 @@ class ResourceStarter:
         max_task_count = (1 + PREFETCHED_TASKS_PER_UNIT) * state.slot_count
         startable_task = None
         for tasks in resources.list_queues():
+            if not self._quotas.can_start(tasks[0]):
+                continue
             required = tasks[0].spec.template.resources
             is_free = all(count <= remaining_counts[name] for name, count in required)
             index = 0
@@ -61,7 +66,7 @@ class ResourceStarter:
                         state.set_task_state(task, DEFERRED)
                         continue
                     self._inputs.fetch_inputs(task)
-                if is_free and task.state is RUNNABLE:
+                if is_free and task.state is RUNNABLE and self._quotas.can_start(task):
                     startable_task = startable_task or task
                 for name, count in required:
                     remaining_counts[name] -= count

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.late_attempt_messages import StopAttempt
+from caravel.protocol.quotas import SlotGrant
 from caravel.protocol.recovery_messages import ListOutputs, StoredOutputs, UpdateLineageCopies
 from caravel.protocol.tasks import OutputReference, TaskOutput
 from caravel.protocol.worker_messages import (
@@ -80,6 +81,7 @@ class Scheduler:
 
     def handle_store_connect(self, shard_index: int) -> None:
         self._heartbeats.handle_connect(shard_index)
+        self.dispatcher.quotas.handle_connect(shard_index)
         self._commands.resend_commands(shard_index)
         # A command may append a heartbeat, which reorders `runs_by_shard`.
         runs = list(self.state.runs_by_shard[shard_index].values())
@@ -115,6 +117,8 @@ class Scheduler:
                 for hand_over in self._hand_overs.assign_outputs(shard_index, message, now):
                     self._host.send_to_store(shard_index, hand_over)
             self._mover.move_deferred_tasks(message.loads)
+        elif type(message) is SlotGrant:
+            self.dispatcher.quotas.handle_grant(message)
         elif type(message) is PeerLoads:
             if self._mover.move_waiting_tasks(shard_index, message.loads):
                 self._loads.send_load(shard_index)

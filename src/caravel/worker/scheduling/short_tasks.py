@@ -59,6 +59,9 @@ class ShortTaskBatcher:
             for task in state.queue.iterate_tasks():
                 if not self._is_short(task):
                     return
+                run = task.run
+                if run is not first_task.run and (run.max_slots or first_task.run.max_slots):
+                    return  # The slot counts against the quota of one run.
                 if state.outputs.counts_small_outputs and not state.admit_task_in_order(task):
                     return
                 tasks.append(task)

@@ -72,6 +72,7 @@ class WorkerState:
         self.deferred_tasks: dict[LocalRun, deque[LocalTask]] = {}  # By position.
         self.expiry_times: dict[LocalTask, float] = {}  # Of the states FETCHING and RESERVING.
         self.installing_runs: dict[LocalRun, float] = {}  # When the build of each began.
+        self.changed_quota_runs: dict[LocalRun, None] = {}  # Since `QuotaThrottle` last reported.
         self.link_idle_at = 0.0  # When the requested inputs should have arrived.
         self.is_draining = False
         self.suspended_shard_indices: set[int] = set()
@@ -104,6 +105,9 @@ class WorkerState:
             run.urgency_key, run.own_urgency_key = keys
             run.tasks_per_slot = summary.tasks_per_slot
             self.queue.attach_run(run)
+        if run.max_slots != summary.max_slots or run.team != summary.team:
+            run.max_slots, run.team = summary.max_slots, summary.team
+            self.changed_quota_runs[run] = None
         return run
 
     def set_shard_suspended(self, shard_index: int, is_suspended: bool) -> None:
@@ -121,6 +125,7 @@ class WorkerState:
             self.set_task_state(task, ABSENT)
         self.outputs.remove_run(run)
         self.installing_runs.pop(run, None)
+        self.changed_quota_runs.pop(run, None)
         self.collections.remove_run(run.run_id)
         run.blocked_tasks.clear()
         self.finished_tasks = [task for task in self.finished_tasks if task.run is not run]
@@ -181,6 +186,8 @@ class WorkerState:
         previous_state, run = task.state, task.run
         assert state in TRANSITIONS[previous_state], f"{previous_state=} cannot become {state=}"
         task.state = state
+        if run.max_slots:
+            self.changed_quota_runs[run] = None
         queue: TaskQueue | ResourceQueue = self.queue
         if task.spec.template.resources:
             queue = self.resources
@@ -258,6 +265,7 @@ class WorkerState:
         assert 0 <= self.unreserved_memory_size == self.memory_limit - reserved_size
         queued_tasks = {x for x in select_tasks(*QUEUE_STATES) if not x.spec.template.resources}
         self.resources.validate_invariants(select_tasks(*QUEUE_STATES) - queued_tasks)
+        queued_tasks = {task for task in queued_tasks if not task.run.is_throttled}
         assert self.queue.task_count == len(queued_tasks)
         startable_tasks = {task for task in queued_tasks if not task.run.is_suspended}
         assert Counter(self.queue.iterate_tasks()) == Counter(startable_tasks)

@@ -7,6 +7,7 @@ from caravel.protocol.placement import SuspensionRequest
 from caravel.protocol.suspensions import is_offer_usable
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.inputs import InputRequests
+from caravel.worker.scheduling.quotas import QuotaThrottle
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.suspension_policy import (
@@ -58,12 +59,14 @@ class Suspender:
         host: SchedulerHost,
         runner: Runner,
         inputs: InputRequests,
+        quotas: QuotaThrottle,
         start_task: Callable[[LocalTask], None],
     ) -> None:
         self._state = state
         self._host = host
         self._runner = runner
         self._inputs = inputs
+        self._quotas = quotas
         self._start_task = start_task
         self._claimant: LocalTask | None = None  # The suspended task for which others stop.
 
@@ -147,7 +150,7 @@ class Suspender:
                     > state.slot_count
                 ):
                     break
-                if not self._admit_task(task):
+                if not (self._quotas.can_start(task) and self._admit_task(task)):
                     break
                 candidates = [item for item in candidates if item not in victims]
                 spare_count += _count_cpus(victims) - task.cpu_count

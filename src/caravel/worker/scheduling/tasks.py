@@ -92,6 +92,11 @@ class LocalRun:
     estimates: dict[int, TaskEstimate] = field(default_factory=dict)  # By template index.
     # The shard may have released this worker, so no task starts until it answers a heartbeat.
     is_suspended: bool = False
+    max_slots: int = 0  # This and `team` are from `RunSummary`.
+    team: str = ""
+    granted_slot_count: int = 0
+    grant_number: int = 0  # See `SlotDemand.sequence_number`.
+    is_throttled: bool = False  # Its queued tasks wait for a `SlotGrant`.
     # Consecutive heartbeat replies whose count of owned tasks differed from `len(tasks)`.
     mismatch_count: int = 0
     # The outputs of other workers that were requested here, and those that delegations made peers

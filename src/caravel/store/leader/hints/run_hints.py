@@ -57,6 +57,7 @@ class RunHints:
         self.has_resource_needs = False
         self.is_mixed = False  # See `store.leader.needs`.
         self.has_item_readers = False
+        self.max_slots, self._team = 0, ""  # See `RunSummary`.
         self.stages_per_task = 1 / (LOOKAHEAD_TASKS_PER_SLOT * count_pool_slots())
         self._count_pool_slots = count_pool_slots
         self._get_prior = get_prior
@@ -83,6 +84,12 @@ class RunHints:
         self.add_new_tasks()
         for task_index in filter(run.record.outputs.__getitem__, run.record.assignments):
             self.add_restore(task_index)
+
+    def set_quota(self, max_slots: int, team: str) -> bool:
+        """Return whether it differs from the previous one."""
+        if is_changed := (max_slots, team) != (self.max_slots, self._team):
+            self.max_slots, self._team, self._summary_expiry_time = max_slots, team, 0.0
+        return is_changed
 
     def add_restore(self, task_index: int) -> None:
         """Call this whenever a worker gets the restore, which may then wait for memory."""
@@ -228,6 +235,7 @@ class RunHints:
         while self._changed_template_indices:
             self._update_work(self._changed_template_indices.pop())
         record, slot_count = self.run.record, self._count_pool_slots()
+        slot_count = min(slot_count, self.max_slots or slot_count)  # That wait is not a delay.
         path_s = self._estimate_path_s()
         fair_work_s = self.backlog.compute_fair_work_s(
             self.work_s, self.finished_work_s, slot_count
@@ -262,6 +270,8 @@ class RunHints:
             urgency_key,
             task_count / slot_count,
             compute_urgency_key(self.work_s, duration_s, bound_s, ready_share),
+            self.max_slots,
+            self._team,
         )
 
     def _is_starved(self, bound_s: float) -> bool:

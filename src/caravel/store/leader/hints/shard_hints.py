@@ -1,6 +1,7 @@
 """Adds estimates, queue order and samples of loads to the messages of the run state machine."""
 
 import functools
+from collections.abc import Callable
 
 from xxhash import xxh3_64_intdigest
 
@@ -36,6 +37,7 @@ from caravel.store.leader.hints.collectors import CollectorNotices, Outbox
 from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.urgency import UserBacklogs
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
+from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.table import RunTable
 from caravel.store.runs.usage import get_uncommitted_slot_s
 
@@ -49,6 +51,8 @@ MAX_SPREAD_TASKS_PER_WORKER = 4  # A larger offer reaches most workers anyway.
 class ShardHints:
     def __init__(self, table: RunTable, registry: WorkerRegistry) -> None:
         self.backlogs = UserBacklogs()
+        self.get_max_slots: Callable[[ActiveRun], int] = lambda run: 0
+        self.get_team: Callable[[str], str] = lambda user: user
         self._table = table
         self._registry = registry
         self._runs: dict[RunId, RunHints] = {}
@@ -70,9 +74,25 @@ class ShardHints:
                 self._get_prior,
                 lambda: self._usual_estimate.output_size,
             )
+            self._apply_quota(hints)
         elif len(hints.heights) != len(run.record.outputs):
             hints.add_new_tasks()
+            self._apply_quota(hints)
         return hints
+
+    def refresh_max_slots(self) -> dict[RunId, bool]:
+        """Return the runs whose quota has changed, with True for those that had none."""
+        previous_counts = {run_id: hints.max_slots for run_id, hints in self._runs.items()}
+        return {
+            run_id: not previous_counts[run_id]
+            for run_id, hints in self._runs.items()
+            if self._apply_quota(hints)
+        }
+
+    def _apply_quota(self, hints: RunHints) -> bool:
+        max_slots = self.get_max_slots(hints.run)
+        team = self.get_team(hints.run.record.header.user) if max_slots else ""
+        return hints.set_quota(max_slots, team)
 
     def remove_run(self, run_id: RunId) -> None:
         if hints := self._runs.pop(run_id, None):
