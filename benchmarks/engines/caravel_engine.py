@@ -38,9 +38,10 @@ def describe_delay(segment: PathSegment, tasks: list[TaskInfo]) -> str:
 class Client(EngineClient):
     def __init__(self, options: argparse.Namespace, address: str) -> None:
         self._client = caravel.connect(address)
+        self._is_speculative = getattr(options, "speculative", False)
 
     def submit_graph(self, graph: Graph, keys: list[Any], user: str) -> Submission:
-        run = self._client.submit_graph(graph, keys, user=user)
+        run = self._client.submit_graph(graph, keys, user=user, speculative=self._is_speculative)
         return Submission(run.id, run.wait, run.result)
 
     def close(self) -> None:

@@ -15,7 +15,7 @@ from tests.simulation.system_scenario import FAULT_DURATION_S, simulate_system
 from tests.simulation.workload import Workload
 
 STALL_PROBABILITY = 0.2
-STALL_RANGE_S = 1, 8
+STALL_RANGES_S = (1, 2), (1, 8)  # After a short one, both attempts end at about the same time.
 MAX_SECOND_ATTEMPT_COUNT = 3  # From docs/slow-workers.md, so that the product cannot relax it.
 
 
@@ -74,7 +74,9 @@ class StallingRunner(SimulatedRunner):
             return
         can_stall = is_speculative(task) and self._clock.now < FAULT_DURATION_S
         is_stalled = can_stall and self._clock.draw_boolean(STALL_PROBABILITY)
-        delay_s = self._clock.random.uniform(*STALL_RANGE_S) * is_stalled
+        delay_s = (
+            self._clock.random.uniform(*self._clock.random.choice(STALL_RANGES_S)) * is_stalled
+        )
         self._worker.process.call_later(delay_s, self._write_file, attempt, task)
 
     def _write_file(self, attempt, task):

@@ -123,3 +123,25 @@ def test_tasks_with_a_resource_are_bound_by_it_and_wait_for_it():
         "9.00 s (90%) waiting for gpu or an executor in pool='gpu'; "
         "meanwhile, this run held 2.0 of 2 gpu.",
     ]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_end"),
+    [
+        ({}, "about 1.00 s. If it stalled, speculative=True would repeat it on another machine."),
+        ({"speculative": False}, "took 60.00 s, and the function's others about 1.00 s."),
+        ({"speculative": True, "second_attempt_count": 1}, "A second attempt was no faster."),
+        (
+            {"started_at": 59, "attempts": 2, "last_error": "TimeoutError: the task exceeded"},
+            "speculative=True would repeat it on another machine.",
+        ),
+        ({"started_at": 59, "stalled_s": 60}, "stalled for 60.00 s; its second attempt won."),
+    ],
+)
+def test_stalled_attempt_that_decides_the_end_is_named(fields, expected_end):
+    *tasks, last_task = build_fan_out({"a": [1] * 5, "b": [60]})
+    assert build_report([*tasks, replace(last_task, **fields)]).findings[-1].endswith(expected_end)
+
+
+def test_function_with_many_long_tasks_is_not_called_stalled():
+    assert "speculative" not in str(build_report(build_fan_out({"a": [1] * 5 + [40], "b": [60]})))

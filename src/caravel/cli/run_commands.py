@@ -69,6 +69,7 @@ requirement_option = click.option(
 @key_option
 @environment_option
 @click.option("--finish-branches", is_flag=True, help="After a failure, run the unaffected tasks.")
+@click.option("--speculative", is_flag=True, help="Repeat stalled attempts on other machines.")
 @click.option("--shared", is_flag=True, help="Let every user read the run.")
 @click.option("--pool", help="Run only on this pool's workers.")
 @requirement_option
@@ -85,6 +86,7 @@ def submit_pipeline(
     idempotency_key: str | None,
     assignments: Sequence[str],
     finish_branches: bool,
+    speculative: bool,
     shared: bool,
     pool: str | None,
     requirements: Sequence[str],
@@ -115,6 +117,7 @@ def submit_pipeline(
             idempotency_key=idempotency_key,
             environment_variables=environment_variables,
             finish_branches=finish_branches,
+            speculative=speculative,
             pool=pool,
             shared=shared,
             reuse=reuse,

@@ -103,6 +103,7 @@ class AsyncClient:
         shared: bool = False,
         reuse: RunHandle | str | None = None,
         requirements: Sequence[str] | None = None,
+        speculative: bool = False,
     ) -> AsyncRun:
         from caravel.graph.dask_adapter.collections import compile_submission, has_collections
         from caravel.graph.sent_generators import record_sent_generators
@@ -119,6 +120,7 @@ class AsyncClient:
             shared=shared,
             reuse=reuse,
             requirements=requirements,
+            speculative=speculative,
         )
         with record_sent_generators(reuse is not None) as generators:
             # Other coroutines may change the globals and the generators at the first `await`.

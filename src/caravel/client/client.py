@@ -89,6 +89,7 @@ class Client:
         shared: bool = False,
         reuse: RunHandle | str | None = None,
         requirements: Sequence[str] | None = None,
+        speculative: bool = False,
     ) -> Run[Any]:
         """Save a run that computes `outputs`: nodes or Dask collections, also in lists and dicts.
 
@@ -99,6 +100,8 @@ class Client:
         executes only on the workers of `pool`. With `shared`, every user may read it. A task that
         equals one of the run `reuse` takes its durable output, and does not execute.
         `requirements` are further packages for the tasks, such as `["scipy==1.14.1"]`.
+        `speculative` is the default of that option for all tasks but Dask's writes: a stalled
+        attempt gets a second one, so files must go through `write_atomically`.
         """
         from caravel.graph.dask_adapter.collections import compile_submission
         from caravel.graph.sent_generators import record_sent_generators
@@ -114,6 +117,7 @@ class Client:
             shared=shared,
             reuse=reuse,
             requirements=requirements,
+            speculative=speculative,
         )
         with record_sent_generators(reuse is not None) as generators:
             graph, nodes = compile_submission(outputs, environment_variables, generators)

@@ -139,6 +139,7 @@ def _list_phase_ends(
 ) -> Iterator[tuple[int | None, Phase, float]]:
     for task in path:
         is_repeated = task.loss_count > 0 or task.attempts > (task.started_at is not None)
+        is_repeated |= bool(task.stalled_s)
         has_restored_input = any(tasks[index].restore_count for index in task.inputs)
         wait_phase: Phase = "recovery" if is_repeated or has_restored_input else "queue"
         if task.first_attempt_at is not None and not has_restored_input:

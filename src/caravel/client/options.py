@@ -37,6 +37,7 @@ class SubmitKeywords(TypedDict, total=False):
     shared: bool
     reuse: RunHandle | str | None
     requirements: Sequence[str] | None
+    speculative: bool
 
 
 @dataclasses.dataclass(slots=True)
@@ -51,6 +52,7 @@ class SubmitOptions:
     shared: bool = False
     reuse: RunHandle | str | None = None  # Validation replaces a run with its ID.
     requirements: Sequence[str] | None = None
+    speculative: bool = False
     graph_fingerprint: bytes = dataclasses.field(default=b"", init=False)
     _keyed_outputs: object = dataclasses.field(default=None, init=False)
 
@@ -63,6 +65,8 @@ class SubmitOptions:
         validate_integer("priority", self.priority, -MAX_PRIORITY, MAX_PRIORITY)
         if type(self.shared) is not bool:  # The string "false" must not publish a run.
             raise InvalidArgumentError(f"shared={self.shared!r:.80} must be True or False")
+        if type(speculative := self.speculative) is not bool:
+            raise InvalidArgumentError(f"{speculative=!r:.80} must be True or False")
         if self.reuse is not None:
             if not isinstance(run_id := getattr(self.reuse, "id", self.reuse), str):
                 raise InvalidArgumentError(f"reuse={self.reuse!r:.80} must be a run or a run ID")

@@ -7,6 +7,8 @@ import random
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from caravel.client.deadline import Deadline
 from caravel.client.options import SubmitOptions
 from caravel.client.pools import report_unknown_pool
@@ -104,10 +106,13 @@ async def submit_compiled_graph(
     fixed_index = _select_fixed_shard(router, options, imports)
     may_move = options.idempotency_key is None
     shard_index, receipts = await _prepare_shard(router, graph, fixed_index, may_move, deadline)
+    plan = graph.plan
+    if options.speculative:
+        plan = replace(plan, templates=[item.add_run_speculation() for item in plan.templates])
     # From here on the request may reach a leader, so only a refusal changes the shard or the ID.
     request = SubmitRun(
         run_id=generate_run_id(shard_index),
-        plan=graph.plan,
+        plan=plan,
         receipts=receipts,
         name=options.name,
         priority=options.priority,

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from caravel.client.critical_path import CriticalPath, Phase, get_execution_time
 from caravel.client.formatting import format_duration, format_size
+from caravel.client.stalled_attempts import describe_stalled_attempts
 from caravel.client.task_demands import Demand, Unit, find_awaited_unit, measure_demands
 from caravel.protocol.client_messages import RunInfo, TaskInfo, WorkerInfo
 from caravel.protocol.identifiers import WorkerId, get_worker_address
@@ -140,6 +141,8 @@ def build_time_report(
         _describe_duration(report, info, bound_text),
         *_list_causes(report, descriptions),
     ]
+    if finding := describe_stalled_attempts(tasks, path, MIN_FINDING_SHARE * path.duration_s):
+        report.findings.append(finding)
     if info.stored_sizes:
         report.findings.append(_describe_stored_sizes(info.stored_sizes))
     return report

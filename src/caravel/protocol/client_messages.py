@@ -209,6 +209,9 @@ class TaskInfo(Record):
     pool: str | None = None  # Its own option. None for its run's pool.
     resources: Resources = ()
     has_allowed_failure: bool = False  # Its output is a `caravel.TaskFailure`.
+    speculative: bool | None = None  # Its option, or else its run's.
+    second_attempt_count: int = 0
+    stalled_s: float = 0.0  # For which an attempt had run when a second one replaced it.
 
 
 class TaskLog(Record):

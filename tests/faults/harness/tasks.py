@@ -17,6 +17,16 @@ def compute_nondeterministic(*arguments):
     return _execute_task(int.from_bytes(os.urandom(4)), *arguments)
 
 
+def stall_and_write(directory, key, number, *arguments):
+    """A quarter of the attempts stall. Half of the tasks write their output to a file."""
+    output = compute_nondeterministic(directory, key, number, *arguments)
+    time.sleep(4 * (os.urandom(1)[0] < 64))
+    if number % 2:
+        with caravel.write_atomically(os.path.join(directory, f"written-{key}-{number}")) as path:
+            path.write_bytes(output)
+    return output
+
+
 def return_graph(directory, key, number, payload_size, duration_s, barrier, inputs, literals):
     """Each execution returns another graph, whose tasks are deterministic."""
     nonce = int.from_bytes(os.urandom(4))
