@@ -9,6 +9,7 @@ import numpy as np
 import xxhash
 
 STALL_RANGE_S = 5, 20
+STEP_NAMES = [f"simulate_step_{depth}" for depth in range(16)]
 
 
 def compute_payload(size: int, seed: int, *inputs: bytes) -> bytes:
@@ -37,9 +38,11 @@ def define_step(
     name: str, consume_time: Callable[[float], None] = time.sleep
 ) -> Callable[..., np.ndarray]:
     """Return a function named `name` that is `simulate_task` with an array as its payload."""
+    # Each run has one root, so the tasks that stand for the reads of tiles are its successors.
+    is_source = name in STEP_NAMES[:2]
 
     def simulate_step(duration_s: float, size: int, seed: int, *inputs: np.ndarray) -> np.ndarray:
-        if not inputs:
+        if is_source:
             stall_randomly()
         finish_time = time.monotonic() + duration_s
         [word] = np.frombuffer(compute_payload(8, seed, *inputs), np.uint64)
@@ -51,7 +54,6 @@ def define_step(
     return simulate_step
 
 
-STEP_NAMES = [f"simulate_step_{depth}" for depth in range(16)]
 globals().update({name: define_step(name) for name in STEP_NAMES})
 
 

@@ -20,7 +20,7 @@ def add_stall_arguments(parser: argparse.ArgumentParser) -> None:
         "--stall-share",
         type=float,
         default=0.0,
-        help="of the attempts of source tasks, which stall for 5 to 20 s; for example 0.002",
+        help="of the attempts of roots and their successors, which stall for 5 to 20 s",
     )
     parser.add_argument("--speculative", action="store_true", help="Caravel only: the run option")
 

@@ -342,7 +342,8 @@ class Cluster:
 
     def _draw_stall_s(self, run_number, spec):
         """A run's first attempts get the same stalls, whatever the options."""
-        if spec.inputs or not self.stall_share:
+        shape = self.runs[spec.run_id].shape
+        if not self.stall_share or any(shape[index] for index in shape[spec.task_index]):
             return 0.0
         attempt_key = spec.epoch if spec.second_attempt_limit_s else 0
         generator = random.Random(f"{self._seed} {run_number} {spec.task_index} {attempt_key}")
