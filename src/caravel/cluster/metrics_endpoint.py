@@ -20,6 +20,7 @@ from prometheus_client.registry import Collector
 
 from caravel.cluster.inspection import probe_metrics
 from caravel.cluster.launcher import Launcher, NodeProcess
+from caravel.cluster.launcher_messages import StoreSpec
 from caravel.protocol.limits import MAX_METRICS_CONNECTION_COUNT
 from caravel.transport.addresses import bind_socket, select_listen_address, split_address
 from caravel.transport.credentials import Credentials
@@ -41,6 +42,9 @@ class _NodeCollector(Collector):
         for node, metrics in self._probe_nodes():
             values = _get_sample_values(metrics) | _measure_disk_space(node.spec.directory)
             _add_values(families, values, {"node": node.spec.name})
+            if isinstance(node.spec, StoreSpec):
+                labels = {"node": node.spec.name, "shard": str(node.spec.shard_index)}
+                _add_values(families, {"shard_leaders": values.get("store_is_leader", 0)}, labels)
             for labels, values in metrics.labelled_values if metrics else ():
                 _add_values(families, values, {"node": node.spec.name, **labels})
             for histogram in metrics.histograms if metrics else ():
