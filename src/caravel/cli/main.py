@@ -31,6 +31,8 @@ _PORTABLE_COMMANDS = {
     "pipeline": "pipeline_commands:pipeline_group",
     "usage": "usage_command:show_usage",
     "dashboard": "dashboard_command:serve_dashboard",
+    "serve": "serve_commands:serve_http_api",
+    "token": "serve_commands:print_token",
     "nodes": "node_commands:print_nodes",
     "pools": "pool_command:list_pools",
     "drain": "node_commands:drain_worker",
