@@ -16,7 +16,7 @@ from tests.simulation.workload import Workload
 
 STALL_PROBABILITY = 0.2
 STALL_RANGES_S = (1, 2), (1, 8)  # After a short one, both attempts end at about the same time.
-MAX_SECOND_ATTEMPT_COUNT = 3  # From docs/slow-workers.md, so that the product cannot relax it.
+MAX_SECOND_ATTEMPT_COUNT = 3  # From docs/stalled-tasks.md, so that the product cannot relax it.
 
 
 def is_speculative(task):
