@@ -41,6 +41,14 @@ def build_request(chunks=(), **headers):
     [
         ({1: (numpy.int8(2), float("nan"))}, {"1": [2, None]}),
         (MASKED_ARRAY, [1, None]),
+        (
+            numpy.ma.masked_equal([[0.5, 2], [numpy.nan, -numpy.inf]], 2),
+            [[0.5, None], [None, None]],
+        ),
+        (
+            [numpy.array([True]), numpy.array([2**64 - 1]), numpy.empty((1, 0))],
+            [[True], [2**64 - 1], [[]]],
+        ),
         ([xarray.DataArray([[1.5]])], [[[1.5]]]),
         (b"tile", "dGlsZQ=="),
     ],

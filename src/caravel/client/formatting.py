@@ -4,6 +4,7 @@ import dataclasses
 import enum
 import math
 import re
+import sys
 from datetime import datetime, timedelta
 from pathlib import PurePath
 from typing import Any
@@ -29,6 +30,8 @@ def convert_to_builtins(value: Any) -> Any:
     if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
         return None
     if hasattr(type(value), "tolist"):
+        if _is_real_array(value):  # Six times faster than a conversion of each element.
+            return sys.modules["numpy"].ma.masked_invalid(value).tolist()
         value = _convert_array(value)
     if isinstance(value, float):
         return value if math.isfinite(value) else None
@@ -47,6 +50,12 @@ def convert_to_builtins(value: Any) -> Any:
     if type(value).__name__ == "Decimal" and not value.is_finite():
         return None
     return msgspec.to_builtins(value, enc_hook=_convert_unsupported_type)
+
+
+def _is_real_array(value: Any) -> bool:
+    """Return whether `value` is a NumPy array whose elements become `bool`, `int` or `float`."""
+    is_array = type(value).__module__.startswith("numpy") and getattr(value, "ndim", 0) > 0
+    return is_array and value.dtype.kind in "biuf" and value.dtype.itemsize <= 8
 
 
 def _convert_array(array: Any) -> Any:
