@@ -36,6 +36,9 @@ class FakeHistory:
     def add_run(self, change_index, result, archive, blob_ids):
         self.archives[result.info.id], self.blob_ids[result.info.id] = archive, blob_ids
 
+    def add_row(self, row):
+        self.archives[row.info.id], self.blob_ids[row.info.id] = row.archive, row.blob_ids
+
     def delete_run(self, change_index, run_id):
         self.archives[run_id] = None
         del self.blob_ids[run_id]
@@ -151,7 +154,9 @@ class StoreApplication:
         # Only busy polling uses `call_soon`, and it has no effect in simulated time.
         loop = SimpleNamespace(call_later=process.start_timer, call_soon=lambda callback: None)
         with patch("asyncio.get_running_loop", lambda: loop):
-            self._batcher = CommandBatcher(self._replica.core, self.state.count_ready_tasks)
+            self._batcher = CommandBatcher(
+                self._replica.core, self.state.count_ready_tasks, self.state.table.runs.get
+            )
         self._outcome_callbacks = []
         self.gateway = WorkerGateway(self.state, self._batcher, list)
         process.call_later(TICK_INTERVAL_S, self._handle_tick, self.gateway)

@@ -14,6 +14,7 @@ from caravel.client.options import SubmitOptions
 from caravel.client.pools import report_unknown_pool
 from caravel.client.router import SHARD_MAP_TIMEOUT_S, ShardRouter
 from caravel.graph.compiler import CompiledGraph
+from caravel.protocol import limits
 from caravel.protocol.client_messages import FindKeyedRun, RerunReason, RetryRun, SubmitRun
 from caravel.protocol.errors import (
     ClusterOverloadedError,
@@ -31,6 +32,7 @@ from caravel.protocol.identifiers import (
 )
 from caravel.protocol.key_buckets import select_key_shard
 from caravel.protocol.pipeline_messages import SubmitPipeline
+from caravel.protocol.plan_packing import pack_plan
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.run_data_messages import RunImports, list_stored_imports
 from caravel.protocol.tasks import BlobReceipt
@@ -109,6 +111,8 @@ async def submit_compiled_graph(
     plan = graph.plan
     if options.speculative:
         plan = replace(plan, templates=[item.add_run_speculation() for item in plan.templates])
+    if plan.task_count > limits.SEGMENT_TASK_COUNT:
+        plan = await asyncio.to_thread(pack_plan, plan)
     # From here on the request may reach a leader, so only a refusal changes the shard or the ID.
     request = SubmitRun(
         run_id=generate_run_id(shard_index),

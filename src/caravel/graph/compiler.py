@@ -35,6 +35,7 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId, compute_digest
 from caravel.protocol.output_forms import ItemReaders
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
+from caravel.protocol.plan_packing import measure_plan_size
 from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.protocol.run_metadata import RunMetadata, encode_metadata
 from caravel.serialization.arguments.running_task import running_task
@@ -254,7 +255,7 @@ def build_plan(
         input_owner_indices=pack_indices(input_owner_indices),
         successor_owner_indices=pack_indices(successor_owner_indices),
     )
-    check_limit("plan_size", len(msgspec.msgpack.encode(plan)), limits.MAX_PLAN_SIZE)
+    check_limit("plan_size", measure_plan_size(plan), limits.MAX_PLAN_SIZE)
     return plan
 
 

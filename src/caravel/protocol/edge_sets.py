@@ -1,12 +1,14 @@
 """Stores the edges of an all-to-all exchange once: its readers share a row, as do its inputs."""
 
-import itertools
 import operator
 from array import array
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from caravel.protocol.limits import MAX_NARROW_DEGREE
 from caravel.protocol.plan import Plan, unpack_indices
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+)
 
 Bounds = tuple[Sequence[int], Sequence[int]]
 """By task index, the start and the stop of its row."""
@@ -43,37 +45,17 @@ def _get_bounds(packed_offsets: bytes, packed_owner_indices: bytes) -> Bounds:
     if not (owner_indices := unpack_indices(packed_owner_indices)):
         return starts, stops
     return (
-        array("I", map(starts.__getitem__, owner_indices)),
-        array("I", map(stops.__getitem__, owner_indices)),
+        array("I", map(starts.__getitem__, iterate_in_slices(owner_indices))),
+        array("I", map(stops.__getitem__, iterate_in_slices(owner_indices))),
     )
 
 
-def list_lengths(bounds: Bounds) -> list[int]:
-    return list(map(operator.sub, bounds[1], bounds[0]))
+def iterate_lengths(bounds: Bounds) -> Iterable[int]:
+    return iterate_in_slices(map(operator.sub, bounds[1], bounds[0]))
 
 
 def count_edges(plan: Plan) -> int:
+    """Count each edge of an edge set."""
     if not plan.input_owner_indices:
         return len(plan.input_indices) // 4
-    return sum(list_lengths(get_input_bounds(plan)))
-
-
-def has_consistent_edges(plan: Plan) -> bool:
-    """Return whether the successors are the transpose of the inputs, in time linear in the plan."""
-    inputs, successors = unpack_indices(plan.input_indices), unpack_indices(plan.successor_indices)
-    readers: dict[tuple[int, int], list[int]] = {}  # By the bounds of a row of inputs.
-    for task_index, bounds in enumerate(zip(*get_input_bounds(plan), strict=True)):
-        if bounds[0] < bounds[1]:
-            readers.setdefault(bounds, []).append(task_index)
-    reading_rows: list[list[tuple[int, int]]] = [[] for _ in range(plan.task_count)]
-    for bounds, reader_indices in readers.items():
-        row = inputs[bounds[0] : bounds[1]]
-        if max(row) >= reader_indices[0] or len(set(row)) < len(row):
-            return False
-        for input_index in row:
-            reading_rows[input_index].append(bounds)
-    cases = zip(*get_successor_bounds(plan), map(tuple, reading_rows), strict=True)
-    return all(
-        list(successors[start:stop]) == sorted(itertools.chain(*map(readers.__getitem__, rows)))
-        for start, stop, rows in set(cases)
-    )
+    return sum(iterate_lengths(get_input_bounds(plan)))

@@ -9,6 +9,8 @@ GIB = 1 << 30
 MAX_TASK_COUNT = 250_000
 MAX_EDGE_COUNT = 2_000_000
 MAX_PLAN_SIZE = 30 * MIB
+# The store handles a run with more tasks in slices, and makes this many ready in one log entry.
+SEGMENT_TASK_COUNT = 4096
 MAX_NAME_LENGTH = 256
 MAX_PRIORITY = 100
 MAX_RETRY_COUNT = 100

@@ -103,6 +103,8 @@ class Plan(Record):
     # For each task, the task whose row of inputs it has. Empty without `edge_sets`.
     input_owner_indices: bytes = b""
     successor_owner_indices: bytes = b""  # Likewise.
+    # Set while the per-task fields are compressed: their original sizes. See `plan_packing`.
+    column_sizes: list[int] = []
 
 
 class ReturnedGraph(Record):

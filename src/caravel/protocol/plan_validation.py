@@ -4,26 +4,31 @@ import itertools
 import math
 import operator
 from array import array
+from collections.abc import Iterable, Sequence
 
 from caravel.protocol import edge_sets, limits
 from caravel.protocol.errors import GraphError, GraphTooLargeError, InvalidArgumentError
 from caravel.protocol.identifiers import compute_content_blob_id, is_content_blob
 from caravel.protocol.literal_lists import MAX_LISTED_LITERAL_COUNT, decode_literal_list
-from caravel.protocol.plan import RANDOM_SEEDS_SIZE, Plan, TaskTemplate
+from caravel.protocol.plan import RANDOM_SEEDS_SIZE, Plan, TaskTemplate, unpack_indices
 from caravel.protocol.resources import parse_pool_name, parse_resources
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+)
 
 
 def validate_plan(plan: Plan) -> None:
     _check_limit("task_count", plan.task_count, limits.MAX_TASK_COUNT)
     _check_limit("edge_count", len(plan.input_indices) // 4, limits.MAX_EDGE_COUNT)
+    _require(not plan.column_sizes, "column_sizes")
     _require(len(plan.seed_positions) in (0, 4 * plan.task_count), "seed_positions")
     template_indices = _unpack_field(plan, "template_indices", len(plan.templates))
     _require(len(template_indices) == plan.task_count, "template_indices")
     group_indices = _unpack_field(plan, "group_indices", plan.task_count)
     _require(len(group_indices) in (0, plan.task_count), "group_indices")
     literal_indices = _unpack_field(plan, "literal_indices", len(plan.literal_blob_ids))
-    _unpack_offsets(plan, "literal_offsets", len(literal_indices))
-    _unpack_offsets(plan, "argument_offsets", len(plan.arguments))
+    _check_offsets(plan, "literal_offsets", len(literal_indices))
+    _check_offsets(plan, "argument_offsets", len(plan.arguments))
     _require(len(plan.random_seeds) in (0, RANDOM_SEEDS_SIZE), "random_seeds")
     _validate_edges(plan)
     _validate_blobs(plan)
@@ -60,25 +65,27 @@ def _check_limit(name: str, value: int, limit: int) -> None:
 def _validate_edges(plan: Plan) -> None:
     inputs = _unpack_field(plan, "input_indices", plan.task_count)
     successors = _unpack_field(plan, "successor_indices", plan.task_count)
-    input_offsets = _unpack_offsets(plan, "input_offsets", len(inputs))
-    successor_offsets = _unpack_offsets(plan, "successor_offsets", len(successors))
+    _check_offsets(plan, "input_offsets", len(inputs))
+    _check_offsets(plan, "successor_offsets", len(successors))
     for name in ("input_owner_indices", "successor_owner_indices"):
         _require(len(_unpack_field(plan, name, plan.task_count)) in (0, plan.task_count), name)
     _check_limit("edge_count", edge_count := edge_sets.count_edges(plan), limits.MAX_EDGE_COUNT)
-    successor_counts = edge_sets.list_lengths(edge_sets.get_successor_bounds(plan))
-    _require(sum(successor_counts) == edge_count, "successor_indices")
+    successor_bounds = edge_sets.get_successor_bounds(plan)
+    _require(sum(edge_sets.iterate_lengths(successor_bounds)) == edge_count, "successor_indices")
     outputs = _unpack_field(plan, "output_indices", plan.task_count)
-    output_set = set(outputs)
+    output_set = set(iterate_in_slices(outputs))
     _require(len(output_set) == len(outputs), "output_indices")
 
-    sink_indices = itertools.compress(itertools.count(), map(operator.not_, successor_counts))
+    are_sinks = map(operator.not_, edge_sets.iterate_lengths(successor_bounds))
+    sink_indices = itertools.compress(itertools.count(), are_sinks)
     _require(output_set.issuperset(sink_indices), "output_indices")
-    if plan.input_owner_indices or plan.successor_owner_indices:
-        _require(edge_sets.has_consistent_edges(plan), "successor_indices")
-        return
-    cursors, stops = successor_offsets[:-1], successor_offsets[1:]
-    for task_index in range(plan.task_count if inputs else 0):
-        for input_index in inputs[input_offsets[task_index] : input_offsets[task_index + 1]]:
+    cursors, stops = array("I", iterate_in_slices(successor_bounds[0])), successor_bounds[1]
+    rows = zip(*edge_sets.get_input_bounds(plan), strict=True) if inputs else ()
+    for task_index, (start, stop) in enumerate(iterate_in_slices(rows)):
+        row: Iterable[int] = inputs[start:stop]
+        if stop - start > limits.MAX_NARROW_DEGREE:
+            row = iterate_in_slices(row)
+        for input_index in row:
             cursor = cursors[input_index]
             if (
                 input_index >= task_index
@@ -105,23 +112,20 @@ def _validate_blobs(plan: Plan) -> None:
             _require(is_valid and blob_ids.issuperset(listed_ids), "templates")
 
 
-def _unpack_field(plan: Plan, field_name: str, upper_bound: int) -> list[int]:
+def _unpack_field(plan: Plan, field_name: str, upper_bound: int) -> Sequence[int]:
     data = getattr(plan, field_name)
     _require(len(data) % 4 == 0, field_name)
-    values = array("I", data).tolist()
-    _require(max(values, default=-1) < upper_bound, field_name)
+    values = unpack_indices(data)
+    _require(max(iterate_in_slices(values), default=-1) < upper_bound, field_name)
     return values
 
 
-def _unpack_offsets(plan: Plan, field_name: str, item_count: int) -> list[int]:
+def _check_offsets(plan: Plan, field_name: str, item_count: int) -> None:
     data = getattr(plan, field_name)
     _require(len(data) == 4 * (plan.task_count + 1), field_name)
-    offsets = array("I", data).tolist()
-    # Sorting a sorted list is one pass, and faster than comparing pairs.
-    _require(
-        offsets[0] == 0 and offsets[-1] == item_count and offsets == sorted(offsets), field_name
-    )
-    return offsets
+    offsets = unpack_indices(data)
+    is_sorted = all(iterate_in_slices(map(operator.le, offsets, offsets[1:])))
+    _require(offsets[0] == 0 and offsets[-1] == item_count and is_sorted, field_name)
 
 
 def _require(is_valid: bool, field_name: str) -> None:

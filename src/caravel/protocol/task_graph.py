@@ -7,6 +7,10 @@ from caravel.protocol.edge_sets import get_input_bounds, get_successor_bounds
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.plan import Plan, TaskTemplate, build_task_seed, unpack_indices
 from caravel.protocol.structs import Record
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+    pause_if_due,
+)
 
 
 class AddedTask(Record):
@@ -45,6 +49,7 @@ class TaskGraph:
         self._literal_indices = unpack_indices(plan.literal_indices)
         self._added_tasks: dict[int, AddedTask] = {}
         self._added_seeds: dict[int, bytes] = {}
+        pause_if_due()
         self._group_indices = array("I", plan.group_indices or range(plan.task_count))
         self._changed_successors: dict[int, Sequence[int]] = {}
         # Between the first task of a series of expansions and the last, which computes its value.
@@ -52,9 +57,10 @@ class TaskGraph:
         self._origin_indices: dict[int, int] = {}
         self._parent_indices: dict[int, int] = {}
         self.get_template_index: Callable[[int], int] = self._template_indices.__getitem__
-        self.output_indices = set(unpack_indices(plan.output_indices))
+        self.output_indices = set(iterate_in_slices(unpack_indices(plan.output_indices)))
         self.durable_indices = self.output_indices.copy()  # Besides the tasks of checkpoints.
         for expansion in expansions:
+            pause_if_due()
             self.add_expansion(expansion)
 
     def get_template(self, task_index: int) -> TaskTemplate:

@@ -8,7 +8,9 @@ from caravel.protocol.errors import IncompatibleVersionError
 PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
 
 
-def remove_format_version(data: bytes, expected_version: int, description: str) -> memoryview:
+def remove_format_version(
+    data: bytes | memoryview, expected_version: int, description: str
+) -> memoryview:
     """Return `data` without its first byte, which must be `expected_version`."""
     if data[0] != expected_version:
         raise IncompatibleVersionError(

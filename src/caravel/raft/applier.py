@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 from caravel.protocol.errors import NotLeaderError
@@ -70,7 +71,7 @@ class Applier:
             or core.is_serving != self.is_leader
         )
 
-    def apply_entries(self) -> None:
+    def apply_entries(self, must_defer_entry: Callable[[bytes], bool]) -> None:
         core, log = self._core, self._core.log
         # Leadership ends before a successor's entry is applied, so none passes for a proposal.
         self.set_leadership(core.is_serving)
@@ -79,7 +80,10 @@ class Applier:
             self._snapshots.load_installed_snapshot()
             self._apply_membership()
         deadline = time.monotonic() + APPLY_SLICE_S
-        while (entry := log.take_committed_entry()) is not None:
+        while (
+            not self._is_deferring(must_defer_entry)
+            and (entry := log.take_committed_entry()) is not None
+        ):
             self.applied_index = log.applied_index
             if entry.payload is not None:
                 self._state_machine.apply_entry(log.applied_index, entry.payload)
@@ -93,6 +97,12 @@ class Applier:
             self._reads and core.replication and core.replication.can_read(self._reads[0].barrier)
         ):
             self._complete_read(is_confirmed=True)
+
+    def _is_deferring(self, must_defer_entry: Callable[[bytes], bool]) -> bool:
+        log = self._core.log
+        if self._core.replication is not None or log.applied_index >= log.commit_index:
+            return False
+        return must_defer_entry(log.get_entry(log.applied_index + 1).payload or b"")
 
     def _apply_membership(self) -> None:
         log = self._core.log

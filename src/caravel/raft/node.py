@@ -5,7 +5,7 @@ import logging
 import os
 import time
 import zlib
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -65,6 +65,9 @@ class RaftNode:
         self._identity = identity
         self._path = directory
         self._replica_index = replica_index
+        # While this returns True for the next payload, a follower applies no entry. It still
+        # acknowledges entries, which it could not while that one blocked its event loop.
+        self.must_defer_entry: Callable[[bytes], bool] = lambda payload: False
         self._state_machine = state_machine
         self._tasks = BackgroundTasks()
         self._is_running = self._is_step_pending = self._is_checking_blobs = False
@@ -379,7 +382,7 @@ class RaftNode:
                 self._is_step_pending = False
                 return
             if self._applier.has_work():
-                self._applier.apply_entries()
+                self._applier.apply_entries(self.must_defer_entry)
                 self._flush_effects()
         except Exception as error:
             abort_process(error)

@@ -25,6 +25,7 @@ from caravel.protocol.versions import remove_format_version
 from caravel.protocol.worker_messages import AnyTaskCommand
 from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.pipelines.commands import AdvanceSchedule, PutPipeline
+from caravel.store.runs.deferred_tasks import AdvanceRun
 from caravel.store.runs.record import RunHeader
 from caravel.store.runs.restore_plans import PlanRestores
 from caravel.store.runs.rules import CURRENT_RULES, VERSION_1_RULES, ApplyRules
@@ -46,8 +47,8 @@ class AddRun(Message):
 
 class AddRetry(Message):
     header: RunHeader
-    # The failed run's record, compressed by zlib. When this entry is replayed, the history file
-    # may already hold a later deletion of that run.
+    # The failed run's record, from `encode_retry_archive`. When this entry is replayed, the
+    # history file may already hold a later deletion of that run.
     archive: bytes
     slot_count: int
     idempotency_key: str | None = None
@@ -73,7 +74,8 @@ class AddPin(Message):
 class OperationPart(Message):
     """A part of an encoded operation that is too large for one entry. `JoinParts` follows the last.
 
-    No other command comes between them, unless a change of leader has cut them off.
+    Only earlier releases log these. No other command comes between them, unless a change of
+    leader has cut them off.
     """
 
     data: bytes
@@ -100,6 +102,23 @@ class AddKeys(Message):
     is_last: bool
 
 
+class StageRun(Message):
+    """A part of a large `AddRun` or `AddRetry`. See `staged_runs`."""
+
+    run_id: RunId
+    data: bytes
+    is_first: bool
+    is_last: bool
+
+
+class AddStagedRun(Message):
+    run_id: RunId
+
+
+class DiscardStagedRun(Message):
+    run_id: RunId
+
+
 ClientOperation = (
     AddRun
     | AddRetry
@@ -109,6 +128,9 @@ ClientOperation = (
     | PutUser
     | WithdrawRun
     | JoinParts
+    | StageRun
+    | AddStagedRun
+    | DiscardStagedRun
     | ReserveKey
     | AddPin
     | PutPipeline
@@ -173,6 +195,7 @@ ShardCommand = (
     | ReleaseWorker
     | AbandonDeclinedTask
     | PlanRestores
+    | AdvanceRun
     | CollectBlobs
     | OperationPart
     | AddWorkerCapacity

@@ -18,6 +18,7 @@ from caravel.store.blobs.process.parent import BlobProcess
 from caravel.store.endpoints import ReplicaEndpoints
 from caravel.store.loopback_marker import check_loopback_marker, record_loopback_marker
 from caravel.store.replica import Replica
+from caravel.store.runs.columns import TaskColumn
 from caravel.store.snapshot_files import HISTORY_FILE_NAME
 from caravel.system.heap_trimming import limit_heap_fragmentation, trim_heap_periodically
 from caravel.transport.listener import Listener
@@ -55,6 +56,7 @@ def run_store_node(
                 replica.raft.delay_unverified_votes()
             ReplicaEndpoints(replica, lifetime).add_channels(listener)
             await blobs.wait_until_started()
+            TaskColumn.release_loop = asyncio.get_running_loop()
             trim_heap_periodically()
             on_ready(listener.address)
             await stop_request.wait()

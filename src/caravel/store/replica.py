@@ -11,6 +11,9 @@ from caravel.protocol.client_messages import RunStatus, SetShardAddresses
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.membership import Role
 from caravel.protocol.shard_map import ShardMap
+from caravel.protocol.time_slices import (
+    SlicedCall,
+)
 from caravel.raft.background import BackgroundTasks
 from caravel.raft.node import RaftNode
 from caravel.raft.state_machine import ExportedFile
@@ -63,7 +66,7 @@ class Replica:
         self._tasks = BackgroundTasks()
         addresses = config.shards[shard_index]
         ledger = BlobLedger(len(addresses))
-        self.state = ShardState(RunHistory(directory / HISTORY_FILE_NAME), ledger)
+        self.state = ShardState(RunHistory(directory / HISTORY_FILE_NAME), ledger, SlicedCall.start)
         self._empty_snapshot = ShardSnapshot(ledger.encode_snapshot())
         self._has_just_loaded_state = True
         self._last_snapshot_indices = (0, 0)  # Its log index and its change index.
@@ -79,6 +82,7 @@ class Replica:
             config.address_version,
             config.get_min_membership_version(shard_index),
         )
+        self.raft.must_defer_entry = self.state.must_wait_for_call
         self.blobs = blobs
         self.file_checker = FileChecker(self.raft, self.state.history)
 

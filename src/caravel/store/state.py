@@ -2,9 +2,9 @@
 
 import dataclasses
 import heapq
-import zlib
 from collections import Counter, OrderedDict
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
 
 import msgspec
 
@@ -19,6 +19,7 @@ from caravel.protocol.client_messages import (
     WithdrawRun,
 )
 from caravel.protocol.errors import (
+    InvalidArgumentError,
     PermissionDeniedError,
     RunNotFoundError,
     RunStateError,
@@ -32,6 +33,10 @@ from caravel.protocol.resources import Resources, has_resources
 from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.shard_map import ShardVersion
 from caravel.protocol.structs import Record
+from caravel.protocol.time_slices import (
+    SlicedCall,
+    iterate_in_slices,
+)
 from caravel.protocol.worker_messages import CommitTask, StoreToWorker, TaskCommand
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.commands import (
@@ -40,11 +45,13 @@ from caravel.store.commands import (
     AddPin,
     AddRetry,
     AddRun,
+    AddStagedRun,
     AddWorkerCapacity,
     Batch,
     CancelActiveRun,
     ClientCommand,
     ClientOperation,
+    DiscardStagedRun,
     DisownTasks,
     FenceKeys,
     JoinParts,
@@ -54,19 +61,33 @@ from caravel.store.commands import (
     ReleaseWorker,
     RemovePins,
     ShardCommand,
+    StageRun,
     decode_joined_operation,
 )
+from caravel.store.history.database import RunRow
 from caravel.store.history.run_history import HistoryState, RunHistory
 from caravel.store.key_ownership import KeyMove, KeyOwnership
 from caravel.store.pipelines.commands import AdvanceSchedule, PutPipeline
 from caravel.store.pipelines.table import PipelineSnapshot, PipelineTable
 from caravel.store.run_capture import RunCapture
 from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.deferred_tasks import AdvanceRun
 from caravel.store.runs.needs import disown_tasks
-from caravel.store.runs.record import RunHeader, decode_record, encode_record
-from caravel.store.runs.reports import build_run_result, list_blob_ids
+from caravel.store.runs.record import (
+    RunHeader,
+    RunRecord,
+    encode_record,
+    is_segmented,
+)
+from caravel.store.runs.reports import build_run_info, build_run_result, list_blob_ids
 from caravel.store.runs.restore_plans import PlanRestores
 from caravel.store.runs.table import RunTable, RunTableSnapshot
+from caravel.store.staged_runs import (
+    BuiltRun,
+    StagedRun,
+    StagedRuns,
+    decode_retry_archive,
+)
 
 # Workers ask about a finished run in their next heartbeat, so a few seconds of runs suffice.
 MAX_RECENTLY_FINISHED_COUNT = 4096
@@ -88,6 +109,7 @@ class ShardSnapshot(Record):
     fenced_key_moves: list[KeyMove] = msgspec.field(default_factory=list)
     received_key_moves: list[KeyMove] = msgspec.field(default_factory=list)
     pipelines: PipelineSnapshot = msgspec.field(default_factory=PipelineSnapshot)
+    staged_runs: dict[RunId, StagedRun] = msgspec.field(default_factory=dict)
 
 
 @dataclasses.dataclass(slots=True)
@@ -95,6 +117,10 @@ class BatchEffects:
     outbox: list[tuple[WorkerId, StoreToWorker]] = dataclasses.field(default_factory=list)
     outcomes: list[tuple[int, Outcome]] = dataclasses.field(default_factory=list)
     added_run_ids: list[RunId] = dataclasses.field(default_factory=list)
+    deferring_run_ids: list[RunId] = dataclasses.field(default_factory=list)
+    advanced_run_ids: list[RunId] = dataclasses.field(default_factory=list)
+    # Those of `final_results` that have only their `info`. The history will have the whole result.
+    archiving_run_ids: list[RunId] = dataclasses.field(default_factory=list)
     disowned_tasks: list[DisownTasks] = dataclasses.field(default_factory=list)
     released_worker_ids: list[WorkerId] = dataclasses.field(default_factory=list)
     run_growths: list[tuple[RunId, int, int]] = dataclasses.field(default_factory=list)
@@ -107,8 +133,24 @@ class BatchEffects:
     has_deleted_run: bool = False
 
 
+def _remove_references(blob_counts: Counter[BlobId], blob_ids: list[BlobId]) -> None:
+    for blob_id in iterate_in_slices(blob_ids):
+        blob_counts[blob_id] -= 1
+        if not blob_counts[blob_id]:
+            del blob_counts[blob_id]
+
+
 class ShardState:
-    def __init__(self, history: RunHistory, ledger: BlobLedger) -> None:
+    def __init__(
+        self,
+        history: RunHistory,
+        ledger: BlobLedger,
+        start_call: Callable[[SlicedCall[Any]], object] = SlicedCall.finish,
+    ) -> None:
+        """`start_call` starts the work on large runs. No replicated state depends on its timing."""
+        self.start_call = start_call
+        self.staged_runs = StagedRuns({}, start_call)
+        self._result_calls: dict[RunId, SlicedCall[None]] = {}  # Of runs that are being archived.
         self.history = history
         self.ledger = ledger
         self._context = ApplyContext(ledger.are_receipts_current)
@@ -120,6 +162,8 @@ class ShardState:
     def restore_snapshot(self, snapshot: ShardSnapshot) -> None:
         self.ledger.restore_snapshot(snapshot.ledger)
         self.table = RunTable(self._context, snapshot.table)
+        self.staged_runs.discard_all_runs()
+        self.staged_runs = StagedRuns(snapshot.staged_runs, self.start_call)
         self.users = {user.credential_id: user for user in snapshot.users}
         self.shard_entries = {
             index: SetShardAddresses(index, addresses)
@@ -151,6 +195,7 @@ class ShardState:
             list(self._operation_parts),
             dict(self.pool_capacities),
             pool_resources=dict(self.pool_resources),
+            staged_runs=self.staged_runs.copy_runs(),
             pipelines=self.pipelines.create_snapshot(),
             fenced_key_moves=sorted(self.keys.fenced_moves),
             received_key_moves=sorted(self.keys.received_moves),
@@ -160,7 +205,7 @@ class ShardState:
         """Return the state as of this call. Batches may be applied while it is awaited."""
         table_snapshot = self.table.create_snapshot(include_runs=False)
         snapshot = self.create_snapshot(table_snapshot)
-        capture = RunCapture(self.table)
+        capture = RunCapture(self.table, self.start_call)
         self._captures.append(capture)
 
         async def add_runs() -> ShardSnapshot:
@@ -172,6 +217,20 @@ class ShardState:
 
         return add_runs()
 
+    def must_wait_for_call(self, payload: bytes) -> bool:
+        """Return whether the log entry `payload` may need work that is still done in slices."""
+        builds = self.staged_runs.builds
+        if not (builds or self._result_calls):
+            return False
+        awaited_calls = (AddStagedRun, builds), (DeleteRun, self._result_calls)
+        return any(
+            not call.is_done
+            and operation_type.__name__.encode() in payload
+            and key.encode() in payload
+            for operation_type, calls in awaited_calls
+            for key, call in calls.items()
+        )
+
     def apply_batch(self, log_index: int, batch: Batch, is_leader: bool) -> BatchEffects:
         for capture in self._captures:
             capture.encode_affected_runs(batch)
@@ -180,6 +239,7 @@ class ShardState:
         context.log_index, context.now, context.rules = log_index, batch.proposed_at, batch.rules
         context.sends_results, context.outbox = is_leader, effects.outbox
         context.directed_tasks = effects.directed_tasks
+        context.deferring_run_ids = effects.deferring_run_ids
         context.worker_errors, context.run_growths = effects.worker_errors, effects.run_growths
         apply_task_command = self.table.apply_command
         for command in batch.commands:
@@ -202,26 +262,54 @@ class ShardState:
             self._effects.referenced_blob_ids += context.new_blob_ids
             context.new_blob_ids.clear()
         if context.dropped_blob_ids:
-            self._remove_references(context.dropped_blob_ids)
+            _remove_references(blob_counts, context.dropped_blob_ids)
             self._effects.released_blob_ids += context.dropped_blob_ids
             context.dropped_blob_ids.clear()
         for record in context.finished_records:
+            if is_segmented(record):
+                self._start_archiving(record)
+                continue
             result = build_run_result(record, context.rules.max_reported_function_count)
             blob_ids = list_blob_ids(record)
             archive = encode_record(record)
             self.history.add_run(self._advance_change_index(), result, archive, set(blob_ids))
-            self._remove_references(blob_ids)
+            _remove_references(blob_counts, blob_ids)
             self._effects.final_results.append(result)
             self._cache_finished_run(result.info.id)
             self.pipelines.record_finished_run(result.info)
         context.finished_records.clear()
 
-    def _remove_references(self, blob_ids: list[BlobId]) -> None:
-        blob_counts = self._active_blob_counts
-        for blob_id in blob_ids:
-            blob_counts[blob_id] -= 1
-            if not blob_counts[blob_id]:
-                del blob_counts[blob_id]
+    def _start_archiving(self, record: RunRecord) -> None:
+        """The run's blobs count as those of an active run until its row in the history has them."""
+        max_function_count = self._context.rules.max_reported_function_count
+        info, blob_counts = build_run_info(record, max_function_count), self._active_blob_counts
+        row = RunRow(
+            self._advance_change_index(), info, set(), msgspec.msgpack.encode(info), b"", b""
+        )
+
+        def add_result() -> None:
+            result, blob_ids = build_run_result(record, max_function_count), list_blob_ids(record)
+            row.result, row.usage = msgspec.msgpack.encode(result), result.usage
+            row.blob_ids = set(iterate_in_slices(blob_ids))
+            _remove_references(blob_counts, blob_ids)
+
+        def add_archive() -> None:
+            row.archive = encode_record(record)
+
+        def start_archive_call() -> None:
+            self._result_calls.pop(info.id, None)
+            self.start_call(archive_call)
+
+        result_call = self._result_calls[info.id] = SlicedCall(add_result)
+        archive_call = SlicedCall(add_archive)
+        result_call.add_done_callback(start_archive_call)
+        row.calls = {"result": result_call, "archive": archive_call}
+        self.start_call(result_call)
+        self.history.add_row(row)
+        self._effects.final_results.append(RunResult(info, [], b""))
+        self._effects.archiving_run_ids.append(info.id)
+        self.pipelines.record_finished_run(info)
+        self._cache_finished_run(info.id)
 
     def _cache_finished_run(self, run_id: RunId) -> None:
         finish_times, now = self._recently_finished, self._context.now
@@ -264,6 +352,9 @@ class ShardState:
                 run.release_temporary_outputs(run.list_consumed_temporary_indices())
         elif isinstance(command, RemovePins):
             self._remove_pins(command.pin_ids)
+        elif isinstance(command, AdvanceRun):
+            self.table.advance_run(command.run_id)
+            self._effects.advanced_run_ids.append(command.run_id)
         elif isinstance(command, PlanRestores):
             self.table.plan_restores(command)
         elif isinstance(command, AbandonDeclinedTask):
@@ -276,12 +367,18 @@ class ShardState:
 
     def _apply_operation(self, operation: ClientOperation) -> Outcome:
         match operation:
-            case AddRun(header=header, idempotency_key=key, graph_fingerprint=fingerprint):
-                return self.find_saved_run(header, key, fingerprint) or self._add_run(operation)
-            case AddRetry(header=header, idempotency_key=key, graph_fingerprint=fingerprint):
-                return self.find_saved_run(header, key, fingerprint) or self._add_retry(operation)
+            case AddRun() | AddRetry():
+                return self._apply_submission(operation)
             case CancelActiveRun(run_id, user_name, logs, slot_s, attempts):
                 self.table.cancel_run(run_id, user_name, logs, slot_s, attempts)
+            case StageRun():
+                self.staged_runs.add_part(operation, self._context)
+            case AddStagedRun(run_id):
+                if (built_run := self.staged_runs.take_run(run_id)) is None:
+                    return InvalidArgumentError(f"{run_id=} was not saved: the log lacks its parts")
+                return self._apply_submission(built_run.operation, built_run)
+            case DiscardStagedRun(run_id):
+                self.staged_runs.discard_run(run_id)
             case JoinParts():
                 parts, self._operation_parts = self._operation_parts, []
                 return self._apply_operation(decode_joined_operation(parts))
@@ -334,7 +431,17 @@ class ShardState:
         ):
             self.shard_entries[entry.shard_index] = entry
 
-    def _add_run(self, operation: AddRun) -> Outcome:
+    def _apply_submission(
+        self, operation: AddRun | AddRetry, built_run: BuiltRun | None = None
+    ) -> Outcome:
+        header, key = operation.header, operation.idempotency_key
+        if outcome := self.find_saved_run(header, key, operation.graph_fingerprint):
+            return outcome
+        if isinstance(operation, AddRun):
+            return self._add_run(operation, built_run)
+        return self._add_retry(operation, built_run)
+
+    def _add_run(self, operation: AddRun, built_run: BuiltRun | None) -> Outcome:
         header, plan = operation.header, operation.plan
         if not self._has_all_blobs(operation):
             return StaleReceiptsError(
@@ -345,7 +452,10 @@ class ShardState:
             return RunStateError(f"time={step.due_at} of pipeline={step.name} is no longer due")
         self._add_key(operation)
         self.pipelines.record_new_run(header)
-        self.table.add_run(header, plan, imports=operation.imports)
+        if built_run is None:
+            self.table.add_run(header, plan, imports=operation.imports)
+        else:
+            self.table.add_built_run(built_run.run)
         self._effects.added_run_ids.append(header.run_id)
         return header.run_id
 
@@ -361,13 +471,21 @@ class ShardState:
                     return False
         return are_current(operation.receipts, operation.plan.stored_blob_ids)
 
-    def _add_retry(self, operation: AddRetry) -> Outcome:
-        failed_record = decode_record(zlib.decompress(operation.archive))
+    def _add_retry(self, operation: AddRetry, built_run: BuiltRun | None) -> Outcome:
+        if built_run is None:
+            failed_record = decode_retry_archive(operation.archive)
+            failed_run_id = failed_record.header.run_id
+        else:
+            assert built_run.failed_run_id is not None
+            failed_run_id = built_run.failed_run_id
         # The failed run's references keep the blobs alive, so a retry needs no receipts.
-        if self.get_history_state(failed_record.header.run_id) != "finished":
-            return self.build_missing_run_error(failed_record.header.run_id)
+        if self.get_history_state(failed_run_id) != "finished":
+            return self.build_missing_run_error(failed_run_id)
         self._add_key(operation)
-        self.table.add_run(operation.header, failed_record.plan, failed_record)
+        if built_run is None:
+            self.table.add_run(operation.header, failed_record.plan, failed_record)
+        else:
+            self.table.add_built_run(built_run.run)
         self._effects.added_run_ids.append(operation.header.run_id)
         return operation.header.run_id
 
@@ -427,6 +545,8 @@ class ShardState:
         if run_id in self.table.runs:
             return RunStateError(f"run_id={run_id} is not finished; cancel it before deleting it")
         if self.get_history_state(run_id) == "finished":
+            if call := self._result_calls.get(run_id):
+                call.finish()
             self._effects.released_blob_ids += self.history.get_run_blob_ids(run_id)
             self.history.delete_run(self._advance_change_index(), run_id)
             self._effects.has_deleted_run = True

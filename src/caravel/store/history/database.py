@@ -10,11 +10,16 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
+import xxhash
+
 from caravel.protocol.client_messages import ListRuns, RunInfo
 from caravel.protocol.errors import CorruptStateError
-from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId, compute_digest
+from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId
 from caravel.protocol.key_buckets import KeyRow
 from caravel.protocol.limits import KIB, MIB
+from caravel.protocol.time_slices import (
+    SlicedCall,
+)
 from caravel.protocol.usage_messages import ListUsage, RunUsage, UserUsage
 from caravel.store.history import pin_table, usage_tables
 from caravel.store.history.schema import NEVER_INDEX, migrate_schema, select_mirrored
@@ -60,6 +65,8 @@ class RunRow:
     result: bytes
     archive: bytes
     usage: RunUsage = dataclasses.field(default_factory=RunUsage)
+    # Of a large run: they fill in the other fields. That of the result also sets `blob_ids`.
+    calls: dict[DetailColumn, SlicedCall[None]] = dataclasses.field(default_factory=dict)
 
 
 @dataclasses.dataclass
@@ -84,8 +91,8 @@ class ChangeSet:
 
 def pack_value(run_id: RunId, data: bytes) -> bytes:
     """Return a digest, a compression flag and `data`. SQLite has no checksums of its own."""
-    body = b"\1" + zlib.compress(data, 1) if _is_compressible(data) else b"\0" + data
-    return _compute_row_digest(run_id, body) + body
+    body = (b"\1", zlib.compress(data, 1)) if _is_compressible(data) else (b"\0", data)
+    return b"".join((_compute_row_digest(run_id, *body), *body))  # Unlike `+`, it releases the GIL.
 
 
 def _is_compressible(data: bytes) -> bool:
@@ -97,14 +104,17 @@ def _is_compressible(data: bytes) -> bool:
     return len(zlib.compress(sample, 1)) < 0.8 * len(sample)
 
 
-def _compute_row_digest(run_id: RunId, body: bytes) -> bytes:
+def _compute_row_digest(run_id: RunId, *body: bytes | memoryview) -> bytes:
     # The digest covers `run_id` because a damaged index can lead to another run's intact row.
-    return compute_digest(str(run_id).encode() + body)
+    hasher = xxhash.xxh3_128(str(run_id).encode())
+    for part in body:
+        hasher.update(part)
+    return hasher.digest()
 
 
-def verify_value(run_id: RunId, value: object) -> bytes:
+def verify_value(run_id: RunId, value: object) -> memoryview:
     if isinstance(value, bytes):
-        body = value[DIGEST_SIZE:]
+        body = memoryview(value)[DIGEST_SIZE:]
         if _compute_row_digest(run_id, body) == value[:DIGEST_SIZE]:
             return body
     raise CorruptStateError(f"the row of run_id={run_id!r} fails its checksum")
@@ -112,7 +122,7 @@ def verify_value(run_id: RunId, value: object) -> bytes:
 
 def unpack_value(run_id: RunId, value: object) -> bytes:
     body = verify_value(run_id, value)
-    return zlib.decompress(body[1:]) if body[0] else body[1:]
+    return zlib.decompress(body[1:]) if body[0] else bytes(body[1:])
 
 
 def connect_database(path: Path) -> sqlite3.Connection:

@@ -305,9 +305,20 @@ class RunHistory:
         row = RunRow(
             change_index, info, blob_ids, encode(info), encode(result), archive, result.usage
         )
-        changes = self._get_change_set(change_index)
-        changes.runs[info.id] = row
-        changes.size += len(archive) + len(row.result)
+        self.add_row(row)
+
+    def add_row(self, row: RunRow) -> None:
+        """Its change set, and a read of one of its columns, wait for `row.calls`."""
+        changes = self._get_change_set(row.finished_index)
+        changes.runs[row.info.id] = row
+
+        def add_size() -> None:
+            changes.size += len(row.archive) + len(row.result)
+
+        if (call := row.calls.get("archive")) and not call.is_done:
+            call.add_done_callback(add_size)
+        else:
+            add_size()
 
     def add_key(
         self, change_index: int, user: str, key: str, run_id: RunId, fingerprint: bytes
@@ -395,6 +406,8 @@ class RunHistory:
             if run_id in changes.tombstones:
                 return None
             if row := changes.runs.get(run_id):
+                if call := row.calls.get(column):
+                    await call.wait()
                 return row.result if column == "result" else row.archive
         with self._abort_on_corruption():
             data = await asyncio.get_running_loop().run_in_executor(
@@ -565,6 +578,11 @@ class RunHistory:
                 return
             queue.append(ChangeSet())
             while queue is self._changes and self._written_index < last_index:
+                for row in queue[0].runs.values():
+                    for call in row.calls.values():
+                        await call.wait()
+                if queue is not self._changes:
+                    break
                 if not await self._try_write(self._write_change_set, queue[0]):
                     self._record_write_problem()
                     await self._free_deleted_space()

@@ -6,12 +6,11 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-import msgspec
-
 from caravel.protocol import limits
 from caravel.protocol.errors import ClusterOverloadedError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.plan import Plan
+from caravel.protocol.plan_packing import measure_plan_size
 
 RETRY_AFTER_S = 1.0
 DISK_RETRY_AFTER_S = 10.0
@@ -27,7 +26,7 @@ DEFAULT_CAPACITY = {
 
 
 def _measure_plan(plan: Plan) -> dict[str, int]:
-    plan_size = len(msgspec.msgpack.encode(plan))
+    plan_size = measure_plan_size(plan)
     return {"run_count": 1, "task_count": plan.task_count, "plan_size": plan_size}
 
 

@@ -10,19 +10,15 @@ from collections.abc import Callable
 
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId
-from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MAX_SUBMISSION_SIZE, MIB
+from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MIB
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.raft.node import TIMER_RESOLUTION_S, RaftNode
 from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.commands import (
-    AddRetry,
-    AddRun,
     Batch,
     ClientCommand,
     ClientOperation,
     Command,
-    JoinParts,
-    OperationPart,
     Outcome,
     ReleaseConsumedOutputs,
     RemovePins,
@@ -30,11 +26,12 @@ from caravel.store.commands import (
 )
 from caravel.store.leader.busy_polling import BusyPoller
 from caravel.store.leader.command_checks import (
-    MAX_OPERATION_SIZE,
     check_commit,
     check_operation,
     limit_failure_size,
 )
+from caravel.store.leader.run_windows import RunWindows
+from caravel.store.runs.run import ActiveRun
 
 logger = logging.getLogger(__name__)
 
@@ -68,11 +65,18 @@ POLL_DURATION_S = 0.0015
 PROMPT_READ_DURATION_S = 0.01
 
 _HOLD_REASON = "commits wait for space on the store's disks; free it with `caravel delete`"
-_UNHELD_TYPES = ClientCommand, OperationPart, CollectBlobs, ReleaseConsumedOutputs, RemovePins
+_UNHELD_TYPES = ClientCommand, CollectBlobs, ReleaseConsumedOutputs, RemovePins
 
 
 class CommandBatcher:
-    def __init__(self, raft: RaftNode, count_ready_tasks: Callable[[RunId], int]) -> None:
+    def __init__(
+        self,
+        raft: RaftNode,
+        count_ready_tasks: Callable[[RunId], int],
+        get_run: Callable[[RunId], ActiveRun | None] = lambda run_id: None,
+    ) -> None:
+        self.windows = RunWindows(get_run, self._queue_command)
+        self.add_command = self.windows.add_command
         self.queued_commands: list[Command] = []
         self.proposed_batches: deque[Batch] = deque()  # In log order.
         self.proposed_size = 0  # Of all entries so far.
@@ -88,7 +92,7 @@ class CommandBatcher:
         self.poller = BusyPoller()
         self._request_ids = itertools.count()
         self._outcomes: dict[int, asyncio.Future[Outcome]] = {}
-        self._is_closed = False
+        self.is_closed = False
         # Lower after a batch of large commands, so that each batch does not encode the whole queue.
         self._max_command_count = MAX_BATCH_COMMAND_COUNT
         self._round_start_time = 0.0
@@ -117,9 +121,9 @@ class CommandBatcher:
             commands = self.held_commands.copy()
             self.held_commands.clear()
             for command in commands:
-                self.add_command(command)
+                self._queue_command(command)
 
-    def add_command(self, command: Command) -> None:
+    def _queue_command(self, command: Command) -> None:
         if self._is_held and type(command) not in _UNHELD_TYPES:
             self.held_commands.append(command)
             return
@@ -156,6 +160,10 @@ class CommandBatcher:
         if len(queue) == PIPELINED_COMMAND_COUNT:
             self.propose_batches()
 
+    def count_commands(self) -> int:
+        """Count those that are not proposed yet."""
+        return len(self.queued_commands) + len(self.held_commands) + self.windows.waiting_count
+
     def is_overloaded(self) -> bool:
         proposed = self.proposed_batches
         return bool(proposed) and (
@@ -187,7 +195,7 @@ class CommandBatcher:
     async def execute_operation(self, operation: ClientOperation) -> RunId | None:
         """Log `operation`, then return or raise its outcome."""
         check_operation(operation)
-        return await self._log_operation(operation)
+        return await self.log_operation(operation)
 
     def add_operation(self, operation: ClientOperation) -> asyncio.Future[Outcome]:
         request_id = next(self._request_ids)
@@ -195,20 +203,12 @@ class CommandBatcher:
         self.add_command(ClientCommand(request_id, operation))
         return future
 
-    async def _log_operation(self, operation: ClientOperation) -> RunId | None:
+    async def log_operation(self, operation: ClientOperation) -> RunId | None:
+        """Like `execute_operation`, for one that is known to be valid."""
         outcome = await self.add_operation(operation)
         if isinstance(outcome, CaravelError):
             raise outcome
         return outcome
-
-    async def execute_large_operation(self, operation: AddRun | AddRetry) -> RunId | None:
-        """Like `execute_operation`, for one that may exceed the size of a log entry."""
-        if len(data := check_operation(operation, MAX_SUBMISSION_SIZE)) <= MAX_OPERATION_SIZE:
-            return await self._log_operation(operation)
-        for start in range(0, len(data), MAX_BATCH_SIZE):
-            self.add_command(OperationPart(data[start : start + MAX_BATCH_SIZE], not start))
-        del data
-        return await self._log_operation(JoinParts())
 
     def set_outcome(self, request_id: int, outcome: Outcome) -> None:
         future = self._outcomes.pop(request_id)
@@ -218,7 +218,7 @@ class CommandBatcher:
     def propose_batches(self) -> None:
         """Propose what the pipeline has room for. Raft refuses during a leadership transfer."""
         queue, proposed = self.queued_commands, self.proposed_batches
-        while not self._is_closed and len(proposed) < MAX_PIPELINE_DEPTH:
+        while not self.is_closed and len(proposed) < MAX_PIPELINE_DEPTH:
             if len(queue) < PIPELINED_COMMAND_COUNT:
                 if not queue or not self._can_start_timed_round():
                     return
@@ -248,4 +248,4 @@ class CommandBatcher:
                 self.on_proposal()
 
     def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True

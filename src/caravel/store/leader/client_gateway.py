@@ -21,6 +21,9 @@ from caravel.protocol.run_data_messages import (
     ReadTasks,
     WatchOutputs,
 )
+from caravel.protocol.time_slices import (
+    call_in_slices,
+)
 from caravel.protocol.usage_messages import CountHeldSlots, ListUsage
 from caravel.protocol.worker_messages import DrainRequest
 from caravel.raft.node import RaftNode
@@ -40,6 +43,7 @@ from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.usage_queries import UsageQueries
 from caravel.store.leader.worker_gateway import WorkerGateway
 from caravel.store.read_tokens import add_read_tokens, create_read_token, require_plan_tokens
+from caravel.store.runs.record import is_segmented
 from caravel.store.runs.reports import list_logs, list_tasks
 from caravel.store.runs.task_reports import list_failures, list_task_calls, read_task_definitions
 from caravel.store.state import ShardState
@@ -176,7 +180,10 @@ class ClientGateway:
             case CountHeldSlots():
                 return await self._usage.count_held_slots(body)
             case messages.ListTasks(run_id, start, stop):
-                return list_tasks(await self.queries.read_record(principal, run_id), start, stop)
+                record, graph = await self.queries.read_graph(principal, run_id)
+                return await call_in_slices(
+                    is_segmented(record), list_tasks, record, start, stop, graph
+                )
             case messages.ListRunningTasks(run_id):
                 await self.queries.watch_run(principal, messages.WatchRun(run_id, 0.0, False))
                 run = self._state.table.runs.get(run_id)

@@ -21,7 +21,7 @@ MAX_OPERATION_SIZE = limits.MAX_RAFT_PAYLOAD_SIZE - limits.KIB
 _decode_operation = msgspec.msgpack.Decoder(ClientOperation).decode
 
 
-def check_operation(operation: ClientOperation, max_size: int = MAX_OPERATION_SIZE) -> bytes:
+def check_operation(operation: ClientOperation, max_size: int | None = MAX_OPERATION_SIZE) -> bytes:
     """Return the encoded `operation`.
 
     The leader applies its own objects, so an invalid field would end only the followers.
@@ -32,7 +32,7 @@ def check_operation(operation: ClientOperation, max_size: int = MAX_OPERATION_SI
         _decode_operation(data)
     except (msgspec.MsgspecError, OverflowError, TypeError, ValueError) as error:
         raise InvalidArgumentError(f"the request {name} has an invalid field: {error}") from None
-    if len(data) > max_size:
+    if max_size is not None and len(data) > max_size:
         raise InvalidArgumentError(f"the request {name} has size={len(data)}, over {max_size=}")
     return data
 

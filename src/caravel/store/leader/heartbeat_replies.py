@@ -70,7 +70,7 @@ def build_ownership(
             hints.record_running_time(worker_id, template_index, elapsed_s)
     remaining_count = MAX_HANDED_OVER_OUTPUT_COUNT if heartbeat.is_draining else 0
     for run_id in run_ids:
-        if (hints := shard_hints.get_run_hints(run_id)) is None:
+        if (hints := shard_hints.get_run_hints(run_id, needs_tasks=False)) is None:
             session.run_ids.discard(run_id)
             # A deposed leader does not know the newer runs, and must not report them as finished.
             if state.is_finished(run_id):
@@ -86,7 +86,7 @@ def build_ownership(
             index: index in assignments and assignments[index].owner == worker_id
             for index in heartbeat.checked_tasks.get(run_id, ())
         }
-        if run_id in heartbeat.deferred_run_ids:
+        if run_id in heartbeat.deferred_run_ids and shard_hints.get_run_hints(run_id):
             report.memory_need = hints.build_memory_need(len(session.group.sessions))
         if remaining_count > 0 and (outputs := list_needed_outputs(hints.run, worker_id)):
             ownership.needed_outputs[run_id] = outputs[:remaining_count]

@@ -27,6 +27,10 @@ from caravel.protocol.run_data_messages import (
 )
 from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.tasks import BlobReceipt
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+    pause_if_due,
+)
 from caravel.store.read_tokens import create_output_token
 from caravel.store.runs.task_reports import TokenIssuer
 from caravel.store.state import ShardState
@@ -38,14 +42,14 @@ _Batch = dict[BlobId, ImportedOutput]
 def validate_imports(imports: RunImports, plan: Plan, issue_token: TokenIssuer) -> None:
     """Check that applying `imports` to the valid `plan` can neither fail nor hang."""
     graph, outputs = TaskGraph(plan), imports.reused_outputs | imports.referenced_outputs
-    for task_index, output in outputs.items():
+    for task_index, output in iterate_in_slices(outputs.items()):
         if not (
             0 <= task_index < plan.task_count
             and all(index in outputs for index in graph.get_inputs(task_index))
             and (output.reference.is_durable or task_index not in graph.output_indices)
         ):
             raise GraphError(f"the imported output of {task_index=} contradicts the plan")
-    for output in imports.list_outputs():
+    for output in iterate_in_slices(imports.list_outputs()):
         reference, data = output.reference, output.reference.inline_data
         if not (
             all(
@@ -60,6 +64,7 @@ def validate_imports(imports: RunImports, plan: Plan, issue_token: TokenIssuer) 
             raise GraphError(f"an imported output of run_id={output.run_id} is malformed")
     _check_inline_sizes(graph, outputs, imports.reuse_table)
     for output in (item for item in imports.list_outputs() if item.reference.is_stored):
+        pause_if_due()
         blob_id, size = output.reference.get_blob_id(output.run_id), output.reference.size
         if not hmac.compare_digest(
             output.read_token, create_output_token(issue_token, blob_id, size)

@@ -23,6 +23,7 @@ from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.protocol.task_graph import TaskGraph
 from caravel.raft.node import RaftNode
 from caravel.store.history.run_history import matches_query
+from caravel.store.leader.archive_cache import ArchiveCache
 from caravel.store.leader.permissions import redact_run_info, require_reader
 from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry
@@ -33,7 +34,7 @@ from caravel.store.leader.stalls import (
     describe_upload_wait,
     find_deadlocked_pools,
 )
-from caravel.store.runs.record import RunRecord, decode_record
+from caravel.store.runs.record import RunRecord
 from caravel.store.runs.reports import build_partial_result, build_run_info
 from caravel.store.runs.run import ActiveRun
 from caravel.store.state import ShardState
@@ -61,16 +62,16 @@ class RunQueries:
         self._registry = registry
         self._deadlocked_pools: set[str] = set()
         self._deadlock_expiry_time = 0.0
-        # The last archived record that was read, since a client lists its tasks page by page.
-        self._record_cache: dict[RunId, tuple[RunRecord, TaskGraph]] = {}
-        self._watches: dict[RunId, set[asyncio.Future[RunResult]]] = {}
+        self._archives = ArchiveCache(state)
+        self._watches: dict[RunId, set[asyncio.Future[RunResult | None]]] = {}
         # By run: its count of committed outputs, and the event that is set when that changes.
         self._output_watches: dict[RunId, tuple[int, asyncio.Event]] = {}
 
-    def complete_watches(self, result: RunResult) -> None:
+    def complete_watches(self, result: RunResult, is_whole: bool = True) -> None:
+        """Without `is_whole`, the watches read the result from the history."""
         for future in self._watches.pop(result.info.id, ()):
             if not future.cancelled():
-                future.set_result(result)
+                future.set_result(result if is_whole else None)
 
     def complete_output_watches(self) -> None:
         for run_id, (output_count, event) in list(self._output_watches.items()):
@@ -110,7 +111,7 @@ class RunQueries:
         return (await self._read_result(run_id)).info.user
 
     async def _wait_until_final(self, run_id: RunId, timeout_s: float) -> RunResult | None:
-        future: asyncio.Future[RunResult] = asyncio.Future()
+        future: asyncio.Future[RunResult | None] = asyncio.Future()
         futures = self._watches.setdefault(run_id, set())
         futures.add(future)
         try:
@@ -142,13 +143,7 @@ class RunQueries:
         await self._raft.confirm_read()
         if run := self._state.table.runs.get(run_id):
             return run.record, run.graph
-        if run_id in self._record_cache and self._state.get_history_state(run_id) == "finished":
-            return self._record_cache[run_id]
-        if (archive := await self._state.history.read_detail(run_id, "archive")) is None:
-            raise self._state.build_missing_run_error(run_id)
-        record = decode_record(archive)
-        self._record_cache = {run_id: (record, TaskGraph(record.plan, record.expansions))}
-        return self._record_cache[run_id]
+        return await self._archives.read_graph(run_id)
 
     async def list_runs(self, principal: Principal, query: ListRuns) -> list[RunInfo]:
         if not 0 <= query.limit <= MAX_LISTED_RUN_COUNT:
@@ -177,7 +172,9 @@ class RunQueries:
             info.stall_reason = (
                 self.describe_task_hold()
                 or self.describe_quota_wait(info.id)
-                or describe_stall(run.record, self._registry, self._state.pool_capacities)
+                or describe_stall(
+                    run.record, self._registry, self._state.pool_capacities, run.graph
+                )
             )
             if info.stall_reason is None and run.record.header.pool in self._get_deadlocked_pools():
                 info.stall_reason = DEADLOCK_REASON

@@ -18,6 +18,7 @@ from caravel.protocol.leader_messages import (
 from caravel.protocol.limits import KIB
 from caravel.protocol.shard_map import ShardMap
 from caravel.raft.node import RaftNode
+from caravel.store.commands import DiscardStagedRun
 from caravel.store.leader.address_exchange import AddressExchange
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
@@ -57,7 +58,9 @@ class LeaderService:
         def get_shards() -> list[list[str]]:
             return build_shard_map().shards
 
-        self.batcher = CommandBatcher(raft, state.count_ready_tasks)
+        self.batcher = CommandBatcher(raft, state.count_ready_tasks, state.table.runs.get)
+        for run_id in state.staged_runs.runs:  # Its client sends the submission again.
+            self.batcher.add_operation(DiscardStagedRun(run_id))
         self.workers = WorkerGateway(state, self.batcher, get_shards)
         # After an election, one loop iteration reads the resent commands of every worker.
         self.workers.on_activity = raft.send_overdue_heartbeats
@@ -134,7 +137,9 @@ class LeaderService:
             self.admission.extend_run(run_id, {"task_count": task_count, "plan_size": plan_size})
         for result in effects.final_results:
             self.admission.release_run(result.info.id)
-            self.clients.queries.complete_watches(result)
+            self.clients.queries.complete_watches(
+                result, result.info.id not in effects.archiving_run_ids
+            )
         self.clients.queries.complete_output_watches()
         if effects.released_blob_ids:
             self._pins.check_pins(effects.released_blob_ids)

@@ -57,7 +57,7 @@ def _has_recent_commit(record: RunRecord, min_time: float) -> bool:
     return any(commit.committed_at >= min_time for commit in filter(None, record.commits))
 
 
-def _list_pending_needs(record: RunRecord) -> dict[Need, TaskTemplate]:
+def _list_pending_needs(record: RunRecord, graph: TaskGraph | None) -> dict[Need, TaskTemplate]:
     """Return a template for each need of the uncommitted tasks and the restores."""
     templates, pool = record.plan.templates, record.header.pool
     needs = [template.build_need(pool) for template in templates]
@@ -67,7 +67,7 @@ def _list_pending_needs(record: RunRecord) -> dict[Need, TaskTemplate]:
             x for x in indices if record.template_commit_counts[x] < record.template_task_counts[x]
         }
         if restore_indices := list(filter(record.outputs.__getitem__, record.assignments)):
-            graph = TaskGraph(record.plan, record.expansions)
+            graph = graph or TaskGraph(record.plan, record.expansions)
             indices.update(map(graph.get_template_index, restore_indices))
     return {needs[index]: templates[index] for index in sorted(indices, reverse=True)}
 
@@ -103,11 +103,14 @@ def _describe_missing_workers(
 
 
 def describe_stall(
-    record: RunRecord, registry: WorkerRegistry, logged_pools: Iterable[str] = ()
+    record: RunRecord,
+    registry: WorkerRegistry,
+    logged_pools: Iterable[str] = (),
+    graph: TaskGraph | None = None,
 ) -> str | None:
     reasons = [
         _describe_missing_workers(template, record, registry, logged_pools)
-        for need, template in _list_pending_needs(record).items()
+        for need, template in _list_pending_needs(record, graph).items()
         if not registry.find_capable_group(need, record.plan).sessions
     ]
     if reasons:

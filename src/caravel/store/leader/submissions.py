@@ -4,7 +4,6 @@ import asyncio
 import hashlib
 import itertools
 import time
-import zlib
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -21,7 +20,6 @@ from caravel.protocol.client_messages import (
 )
 from caravel.protocol.errors import (
     CaravelError,
-    GraphTooLargeError,
     IncompatibleVersionError,
     InvalidArgumentError,
     KeyMovedError,
@@ -38,17 +36,20 @@ from caravel.protocol.package_versions import (
     remove_digests,
 )
 from caravel.protocol.plan import USER_KEY_SIZE, Plan, TaskTemplate, WorkerSelector
+from caravel.protocol.plan_packing import measure_plan_size, unpack_plan
 from caravel.protocol.plan_validation import validate_plan
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.run_data_limits import MAX_RERUN_REASON_COUNT
 from caravel.protocol.run_data_messages import RunImports
+from caravel.protocol.time_slices import (
+    call_in_slices,
+)
 from caravel.protocol.usage_messages import ListUsage
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.raft.node import RaftNode
 from caravel.store.commands import AddRetry, AddRun
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
-from caravel.store.leader.command_checks import MAX_OPERATION_SIZE
 from caravel.store.leader.key_transfers import KeyTransfers
 from caravel.store.leader.need_checks import check_needs
 from caravel.store.leader.output_imports import OutputCopier, validate_imports
@@ -60,14 +61,16 @@ from caravel.store.leader.package_selection import (
 from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.pool_packages import index_templates, list_selected_workers
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
+from caravel.store.leader.staging import log_submission
 from caravel.store.pipelines.runs import PipelineSource, build_pipeline_key
-from caravel.store.runs.record import RunHeader, RunRecord, encode_record
+from caravel.store.runs.record import RunHeader, RunRecord
 from caravel.store.runs.retry_records import (
     checkpoint_mismatched_function,
     discard_computed_outputs,
     discard_tainted_outputs,
 )
 from caravel.store.runs.task_reports import TokenIssuer
+from caravel.store.staged_runs import encode_retry_archive
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
 
@@ -158,10 +161,9 @@ class RunSubmissions:
             )
             operation = AddRun(header, plan, 0, request.receipts, key, fingerprint)
             operation.schedule_step = source.schedule_step if source else None
-            if _check_operation_size(operation, MAX_OPERATION_SIZE) > MAX_INLINE_VALIDATION_SIZE:
-                await asyncio.to_thread(validate_plan, plan)
-            else:
-                validate_plan(plan)
+            unpacked_plan = await call_in_slices(
+                _is_slow_to_validate(plan), _unpack_valid_plan, plan
+            )
             if request.imports is not None:
                 imports = request.imports
                 if change:
@@ -174,9 +176,8 @@ class RunSubmissions:
                     imports = RunImports(imports.referenced_outputs)
                     header.rerun_reasons = [RerunReason("", "package", change, plan.task_count, 0)]
                 operation.imports = imports
-                await asyncio.to_thread(validate_imports, imports, plan, issue_token)
+                await call_in_slices(True, validate_imports, imports, unpacked_plan, issue_token)
                 operation.copy_receipts = await self._copier.copy_outputs(imports)
-                _check_operation_size(operation, limits.MAX_SUBMISSION_SIZE)
             return operation
 
         self._check_header(header, key)
@@ -263,16 +264,15 @@ class RunSubmissions:
         plan = msgspec.structs.replace(record.plan, templates=templates)
         record = msgspec.structs.replace(record, plan=plan)
 
-        async def prepare_operation() -> AddRetry:
-            retry_record = await asyncio.to_thread(discard_tainted_outputs, record)
-            retry_record = await asyncio.to_thread(checkpoint_mismatched_function, retry_record)
+        def encode_archive() -> bytes:
+            retry_record = checkpoint_mismatched_function(discard_tainted_outputs(record))
             if change:
-                retry_record = await asyncio.to_thread(
-                    discard_computed_outputs, retry_record, change
-                )
-            archive = await asyncio.to_thread(zlib.compress, encode_record(retry_record), 1)
+                retry_record = discard_computed_outputs(retry_record, change)
+            return encode_retry_archive(retry_record)
+
+        async def prepare_operation() -> AddRetry:
+            archive = await call_in_slices(True, encode_archive)
             operation = AddRetry(header, archive, 0, retry_key, fingerprint)
-            _check_operation_size(operation, limits.MAX_SUBMISSION_SIZE)
             if key is not None:
                 reservation = ReserveKey(header.user, key, new_run_id, fingerprint)
                 await self.key_transfers.reserve_key(reservation)
@@ -314,9 +314,9 @@ class RunSubmissions:
         try:
             self._admission.admit_run(header.run_id, header.user, plan)
             operation = await prepare_operation()
-            if isinstance(operation, AddRun) and operation.imports is None:
-                return await self._batcher.execute_operation(operation) or header.run_id
-            return await self._batcher.execute_large_operation(operation) or header.run_id
+            return (
+                await log_submission(self._batcher, self._state, operation, plan) or header.run_id
+            )
         except CaravelError:
             # A refusal says that the run is not saved, which a deposed leader cannot know.
             await self._raft.confirm_read()
@@ -447,8 +447,14 @@ def _replace_template_fields(
     return templates
 
 
-def _check_operation_size(operation: AddRun | AddRetry, max_run_size: int) -> int:
-    run_size = len(msgspec.msgpack.encode(operation))
-    if run_size > max_run_size:
-        raise GraphTooLargeError(f"{run_size=} exceeds {max_run_size=}; split it into several runs")
-    return run_size
+def _is_slow_to_validate(plan: Plan) -> bool:
+    return (
+        plan.task_count > limits.SEGMENT_TASK_COUNT
+        or bool(plan.input_owner_indices)
+        or measure_plan_size(plan) > MAX_INLINE_VALIDATION_SIZE
+    )
+
+
+def _unpack_valid_plan(plan: Plan) -> Plan:
+    validate_plan(plan := unpack_plan(plan))
+    return plan

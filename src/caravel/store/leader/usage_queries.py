@@ -11,6 +11,9 @@ from collections.abc import AsyncIterator, Iterable
 from caravel.protocol.errors import CaravelError, InvalidArgumentError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MIB
+from caravel.protocol.time_slices import (
+    call_in_slices,
+)
 from caravel.protocol.usage_messages import (
     MAX_SAMPLE_TIME_COUNT,
     CountHeldSlots,
@@ -21,7 +24,7 @@ from caravel.protocol.usage_messages import (
 from caravel.raft.node import RaftNode
 from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry
-from caravel.store.runs.record import RunRecord, decode_record
+from caravel.store.runs.record import RunRecord, decode_record, is_segmented
 from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.usage import compute_run_usage, count_held_slots
 from caravel.store.state import ShardState
@@ -63,7 +66,7 @@ class UsageQueries:
         rows, finished_ids = await self._state.history.read_usage(query, user, records)
         active_records = [record for key, record in records.items() if key not in finished_ids]
         async for record in _iterate_in_slices(active_records):
-            usage = compute_run_usage(record)
+            usage = await call_in_slices(is_segmented(record), compute_run_usage, record)
             totals = usage.task_count, usage.slot_s, usage.wait_s, usage.stored_size
             rows.append(UserUsage(record.header.user, 1, *totals))
         return merge_usage(rows)
@@ -82,7 +85,8 @@ class UsageQueries:
         times = sorted(filter(math.isfinite, query.times))
         totals = defaultdict[str, float](float)
         async for record in _iterate_in_slices(run.record for run in runs):
-            totals[record.header.user] += count_held_slots(record, times)
+            held_count = await call_in_slices(is_segmented(record), count_held_slots, record, times)
+            totals[record.header.user] += held_count
         for user, slot_count, start_time in loads:
             totals[user] += slot_count * sum(start_time <= x for x in times)
         excluded_ids = [query.excluded_run_id, *(run.run_id for run in runs)]
@@ -94,8 +98,8 @@ class UsageQueries:
                 archive = await self._read_archive(run_id)
                 remaining_size -= len(archive)
                 if archive and len(archive) <= MAX_READ_ARCHIVE_SIZE:
-                    record = await asyncio.to_thread(decode_record, archive)
-                    slot_count = await asyncio.to_thread(count_held_slots, record, times)
+                    record = await call_in_slices(True, decode_record, archive)
+                    slot_count = await call_in_slices(True, count_held_slots, record, times)
             totals[user] += slot_count
         return {user: total / time_count for user, total in totals.items() if total}
 

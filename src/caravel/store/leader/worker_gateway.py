@@ -4,7 +4,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from caravel.protocol.content_messages import ContentRead, LocateContent
 from caravel.protocol.errors import GraphTooLargeError
@@ -18,6 +18,9 @@ from caravel.protocol.quotas import SlotDemand
 from caravel.protocol.recovery_messages import StoredOutputs
 from caravel.protocol.speeds import SpeedReport
 from caravel.protocol.tasks import AttemptFailure, TaskSpec
+from caravel.protocol.time_slices import (
+    SlicedCall,
+)
 from caravel.protocol.worker_messages import (
     CollectInputs,
     CommandResult,
@@ -57,6 +60,7 @@ from caravel.store.leader.needs import NeedRouter
 from caravel.store.leader.offers import TaskOffers
 from caravel.store.leader.pool_packages import select_returned_versions
 from caravel.store.leader.restore_planner import RestorePlanner
+from caravel.store.leader.run_advancer import RunAdvancer
 from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.leader.silence_limit import (
@@ -68,6 +72,7 @@ from caravel.store.leader.speculation import Speculation
 from caravel.store.leader.speed_comparison import SpeedComparison
 from caravel.store.leader.waiting_workers import WaitingWorkers
 from caravel.store.leader.worker_reports import WorkerReports
+from caravel.store.runs.record import is_segmented
 from caravel.store.state import BatchEffects, ShardState
 from caravel.transport.connection import Connection
 from caravel.transport.framing import FrameError
@@ -100,7 +105,9 @@ class WorkerGateway:
     ) -> None:
         self.registry = WorkerRegistry()
         self.registry.previous_worker_count = len(state.table.worker_ids)
-        self.hints = ShardHints(state.table, self.registry)
+        self.hints = ShardHints(state.table, self.registry, state.start_call)
+        self.hints.on_indexing = self._pause_run
+        self._advancer = RunAdvancer(state.table, self.registry, self.hints, batcher.add_command)
         self._needs = NeedRouter(self.registry, self.hints, batcher.add_command)
         self._relay = DelegationRelay(self.registry, batcher.add_command, self._return_tasks)
         self.offers = TaskOffers(state.table, self.registry, self.send_offer)
@@ -138,6 +145,25 @@ class WorkerGateway:
         self._tick_count = self._last_peer_return_tick = 0
         self._silence_limit = SilenceLimit()
         self._last_return_tick = ACTIVE_SILENCE_TICK_COUNT
+        self._index_large_runs(state.table.runs)
+
+    def _index_large_runs(self, run_ids: Iterable[RunId]) -> None:
+        for run_id in run_ids:
+            if (run := self._state.table.runs.get(run_id)) and is_segmented(run.record):
+                self.hints.get_run_hints(run_id)
+
+    def _pause_run(self, run_id: RunId, indexing_call: SlicedCall[None]) -> None:
+        """The results of the run's commands need its hints. Other runs go on meanwhile."""
+
+        def resume_run() -> None:
+            if run_id in self._state.table.runs and not self._batcher.is_closed:
+                indexing_call.finish()
+                self._batcher.windows.resume_run(run_id)
+                self._batcher.windows.queue_waiting_commands()
+                self.offers.offer_run(run_id)
+
+        self._batcher.windows.pause_run(run_id)
+        indexing_call.add_done_callback(resume_run)
 
     def accept_connection(self, connection: Connection) -> None:
         def handle_first_message(message: WorkerToStore) -> None:
@@ -155,8 +181,12 @@ class WorkerGateway:
             self._directed_offers.remove_run(result.info.id)
             self.lineage_copies.remove_run(result.info.id)
             self._speculation.remove_run(result.info.id)
-        for run_id in effects.added_run_ids:
+        self._index_large_runs(effects.added_run_ids)
+        for run_id in effects.added_run_ids + effects.advanced_run_ids:
             self.offers.offer_run(run_id)
+        self._advancer.handle_entry(effects.deferring_run_ids, effects.advanced_run_ids)
+        if self._batcher.windows.windows:
+            self._batcher.windows.queue_waiting_commands()
         for command in effects.disowned_tasks:
             self.offers.handle_disowned_tasks(command)
         if effects.released_worker_ids:
@@ -171,8 +201,11 @@ class WorkerGateway:
 
     def send_messages(self, outbox: Outbox) -> None:
         sessions, run_id, hints = self.registry.sessions, None, None
+        windows = self._batcher.windows
         for worker_id, message in outbox:  # It grows by the notices about joins.
             if type(message) is CommandResult:
+                if windows.windows:
+                    windows.handle_result(worker_id, message)
                 if message.run_id is not run_id:
                     hints = self.hints.get_run_hints(run_id := message.run_id)
                 if hints and message.committed_index is not None:
@@ -278,13 +311,13 @@ class WorkerGateway:
         offer_delay_s = OVERLOAD_OFFER_DELAY_S if self._batcher.is_overloaded() else 0.0
         self.offers.repeat_due_offers(offer_delay_s, self._relay.pending_runs)
         self._directed_offers.handle_tick(offer_delay_s)
+        self._advancer.handle_tick()
         self._restore_planner.handle_tick()
         self.lineage_copies.handle_tick()
         self._shards = self._get_shards()
 
     def _resume_sessions(self) -> None:
-        command_count = len(self._batcher.queued_commands) + len(self._batcher.held_commands)
-        has_room = command_count < MAX_QUEUED_COMMAND_COUNT
+        has_room = self._batcher.count_commands() < MAX_QUEUED_COMMAND_COUNT
         for session in self._paused_sessions:
             session.silent_tick_count = 0
             if has_room:
@@ -294,8 +327,7 @@ class WorkerGateway:
 
     def _start_session(self, connection: Connection, registration: Register) -> None:
         worker_id = registration.worker_id
-        add_command, queue = self._batcher.add_command, self._batcher.queued_commands
-        held_commands = self._batcher.held_commands
+        add_command, count_commands = self._batcher.add_command, self._batcher.count_commands
 
         def handle_message(message: WorkerToStore) -> None:
             session.silent_tick_count = 0
@@ -304,7 +336,7 @@ class WorkerGateway:
                 self._handle_unlogged_message(session, message)
             else:
                 # A close would lose the results, and the next connection would resend everything.
-                is_queue_full = len(queue) + len(held_commands) >= MAX_QUEUED_COMMAND_COUNT
+                is_queue_full = count_commands() >= MAX_QUEUED_COMMAND_COUNT
                 if is_queue_full and session not in self._paused_sessions:
                     self._paused_sessions[session] = None
                     connection.pause_reading()

@@ -10,6 +10,9 @@ from collections import defaultdict
 
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.task_graph import TaskGraph
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+)
 from caravel.store.runs.ownership import TaskOwnership
 from caravel.store.runs.record import RunRecord
 
@@ -25,7 +28,7 @@ class ConcurrencyLimiter:
         self._assigned_indices = defaultdict[str, set[int]](set)
         self._waiting_tasks = defaultdict[str, list[tuple[int, int]]](list)
         failed_indices = {failure.task_index for failure in record.task_failures}
-        for index, ready_index in enumerate(record.ready_indices):
+        for index, ready_index in enumerate(iterate_in_slices(record.ready_indices)):
             limit = graph.get_template(index).concurrency_limit
             if limit is None or ready_index is None or record.outputs[index] is not None:
                 continue

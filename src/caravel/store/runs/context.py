@@ -25,6 +25,7 @@ class ApplyContext:
     dropped_blob_ids: list[BlobId] = field(default_factory=list)  # One item per reference.
     run_growths: list[tuple[RunId, int, int]] = field(default_factory=list)  # Tasks and plan size.
     directed_tasks: list[tuple[RunId, int]] = field(default_factory=list)
+    deferring_run_ids: list[RunId] = field(default_factory=list)  # They have new deferred tasks.
     # The worker and the error of each failed attempt whose task then succeeded on another worker.
     worker_errors: list[tuple[WorkerId, str]] = field(default_factory=list)
     # Those that have sent a command since their last release. This field is replicated state.

@@ -79,7 +79,8 @@ def add_expansion(run: ActiveRun, expansion: Expansion) -> range:
             if (output := outputs[input_index]) is None:
                 pending_count += 1
             else:
-                output.reader_count += 1  # Workers keep their copy of an output with several.
+                # Workers keep their copy of an output with several. A snapshot may hold `output`.
+                outputs[input_index] = replace(output, reader_count=output.reader_count + 1)
         record.pending_input_counts.append(pending_count)
     parent_index = expansion.parent_index
     reader_counts[-1], reader_counts[parent_index] = reader_counts[parent_index], 0

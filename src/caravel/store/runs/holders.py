@@ -12,6 +12,7 @@ def move_output(run: ActiveRun, output: OutputReference, holder: WorkerId) -> Ou
     run.ownership.add_participant(holder)
     moved_output = replace(output, holder=holder, generation=output.generation + 1)
     run.record.outputs[output.task_index] = moved_output
+    run.ownership.held_indices[holder].append(output.task_index)
     if output.task_index in run.record.unsaved_indices:
         run.taints.request_saves([output.task_index])
     return moved_output

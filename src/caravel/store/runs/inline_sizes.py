@@ -1,8 +1,7 @@
 """Bounds a run's inline outputs, so that each spec and the run's result fit in one frame."""
 
-import operator
-
 from caravel.protocol import limits
+from caravel.protocol.edge_sets import iterate_lengths
 from caravel.protocol.plan import unpack_indices
 from caravel.store.runs.record import RunRecord
 
@@ -13,7 +12,7 @@ class InlineSizes:
     def __init__(self, record: RunRecord) -> None:
         plan = record.plan
         offsets = unpack_indices(plan.input_offsets)
-        self._max_input_count = max(map(operator.sub, offsets[1:], offsets), default=0) or 1
+        self._max_input_count = max(iterate_lengths((offsets, offsets[1:])), default=0) or 1
         self._durable_count = len(unpack_indices(plan.output_indices)) or 1
         added_tasks = (task for expansion in record.expansions for task in expansion.tasks)
         task_counts = zip(plan.templates, record.template_task_counts, strict=True)

@@ -4,6 +4,10 @@ import math
 from collections.abc import Iterable
 
 from caravel.protocol.identifiers import WorkerId, get_cpu_type
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+    pause_if_due,
+)
 from caravel.store.runs.holders import (
     has_holder_exited,
     is_output_lost,
@@ -40,8 +44,9 @@ def expect_restores(run: ActiveRun, task_indices: Iterable[int]) -> None:
     Otherwise an ancestor of several would be freed after each, and executed for the next.
     """
     record, expected_indices = run.record, run.record.expected_restore_indices
-    pending_indices = [index for index in task_indices if record.outputs[index] is None]
+    pending_indices = [x for x in iterate_in_slices(task_indices) if record.outputs[x] is None]
     while pending_indices and run.context.rules.version >= 4:
+        pause_if_due()
         for index in run.get_inputs(pending_indices.pop()):
             output = record.outputs[index]
             if output is None or output.holder or output.is_durable:

@@ -1,9 +1,15 @@
 """Which worker is responsible for each ready task of one run."""
 
+import functools
+from array import array
 from collections import defaultdict
 
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.placement import TaskHandle
+from caravel.protocol.tasks import OutputReference
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+)
 from caravel.protocol.worker_messages import ClaimTasks
 from caravel.store.runs.record import Assignment, FirstAttempt, RunRecord
 
@@ -22,8 +28,13 @@ class TaskOwnership:
             self._get_task_set(assignment).add(task_index)
             if assignment.first_attempt:
                 self.first_attempts[task_index] = assignment.first_attempt
-        holders = (output.holder for output in filter(None, record.outputs))
-        self._participant_ids = {holder: holder for holder in holders if holder}
+        self._outputs = record.outputs
+        # By worker, the tasks whose output it holds or has held.
+        self.held_indices = defaultdict[WorkerId, "array[int]"](functools.partial(array, "I"))
+        for output in filter(None, iterate_in_slices(record.outputs)):
+            if output.holder:
+                self.held_indices[output.holder].append(output.task_index)
+        self._participant_ids = {holder: holder for holder in self.held_indices}
         for first in self.first_attempts.values():
             self.add_participant(first.worker_id)
 
@@ -140,7 +151,7 @@ class TaskOwnership:
     def build_handles(self, task_indices: list[int]) -> list[TaskHandle]:
         return list(map(TaskHandle, task_indices, map(self._epochs.__getitem__, task_indices)))
 
-    def count_tasks(self, worker_id: WorkerId) -> int:
+    def count_tasks(self, worker_id: WorkerId | None) -> int:
         """Return how many the worker holds: its own, and those of its first attempts."""
         task_count = len(self._tasks_by_owner.get(worker_id, ()))
         for first in self.first_attempts.values():
@@ -152,6 +163,11 @@ class TaskOwnership:
 
     def is_owner(self, worker_id: WorkerId) -> bool:
         return bool(self._tasks_by_owner.get(worker_id))
+
+    def list_held_outputs(self, holder: WorkerId) -> list[OutputReference]:
+        """Return them in the order of their tasks."""
+        outputs = map(self._outputs.__getitem__, sorted(set(self.held_indices.get(holder, ()))))
+        return [output for output in outputs if output and output.holder == holder]
 
     def add_participant(self, worker_id: WorkerId) -> WorkerId:
         """Return the run's one instance of the string `worker_id`."""

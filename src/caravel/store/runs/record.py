@@ -1,9 +1,13 @@
 """The stored state of one run. Snapshots and the history hold it as it is."""
 
+import contextlib
+from typing import Any
+
 import msgspec
 
+from caravel.protocol import plan_packing
 from caravel.protocol.client_messages import RerunReason, RunFailure, RunStatus, TaskLog
-from caravel.protocol.edge_sets import get_input_bounds, get_successor_bounds, list_lengths
+from caravel.protocol.edge_sets import get_input_bounds, get_successor_bounds, iterate_lengths
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.pipeline_messages import PipelineOrigin
 from caravel.protocol.plan import Plan, unpack_indices
@@ -13,11 +17,17 @@ from caravel.protocol.run_data_messages import ReuseTable
 from caravel.protocol.structs import Record
 from caravel.protocol.task_graph import Expansion
 from caravel.protocol.tasks import AttemptFailure, OutputReference
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+)
 from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.versions import remove_format_version
+from caravel.store.runs.columns import ColumnCapture, TaskColumn
 from caravel.store.runs.remainders import RemainderTable
+from caravel.store.runs.segments import decode_segments, encode_segments, join_frames, split_frames
 
 RECORD_FORMAT_VERSION = 2
+SEGMENTED_FORMAT_VERSION = 3  # Of a run that had over `segment_task_count` tasks at its submission.
 
 
 class RunHeader(Record):
@@ -133,6 +143,17 @@ class ReuseState(Record):
     match_counts: dict[bytes, int] = {}  # By signature.
 
 
+class DeferredTasks(Record):
+    """A range of the successors of `input_index`, whose counters do not reflect its commit yet.
+
+    Without `input_index`, it is a range of the run's tasks, whose roots are not ready yet.
+    """
+
+    input_index: int | None
+    start: int
+    stop: int
+
+
 class RunRecord(Record):
     """The lists from `pending_input_counts` to `commits` have one item per task."""
 
@@ -182,11 +203,26 @@ class RunRecord(Record):
     stopped_attempts: list[Attempt] = []  # By the run's failure or cancellation. Likewise.
     # What second attempts have used in vain or have reserved, less a credit for each that has won.
     second_attempt_slot_s: float = 0.0
+    deferred_tasks: list[DeferredTasks] = []
 
 
-def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:
+def is_segmented(record: RunRecord) -> bool:
+    """Return whether work that is linear in the run must be done in slices."""
+    return isinstance(record.pending_input_counts, TaskColumn)
+
+
+def create_record(
+    header: RunHeader, plan: Plan, now: float, segment_task_count: int = 0
+) -> RunRecord:
+    def create_column(item: Any = None, length: int = 0) -> list[Any]:
+        is_large = 0 < segment_task_count < plan.task_count
+        return TaskColumn(item, length) if is_large else [item] * length
+
+    input_counts, reader_counts = create_column(), create_column()
+    input_counts += iterate_lengths(get_input_bounds(plan))
+    reader_counts += iterate_lengths(get_successor_bounds(plan))
     template_task_counts = [0] * len(plan.templates)
-    for template_index in unpack_indices(plan.template_indices):
+    for template_index in iterate_in_slices(unpack_indices(plan.template_indices)):
         template_task_counts[template_index] += 1
     return RunRecord(
         header,
@@ -197,12 +233,12 @@ def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:
             stored_blob_ids=plan.stored_blob_ids.copy(),
         ),
         submitted_at=now,
-        pending_input_counts=list_lengths(get_input_bounds(plan)),
-        pending_reader_counts=list_lengths(get_successor_bounds(plan)),
-        epochs=[0] * plan.task_count,
-        ready_indices=[None] * plan.task_count,
-        outputs=[None] * plan.task_count,
-        commits=[None] * plan.task_count,
+        pending_input_counts=input_counts,
+        pending_reader_counts=reader_counts,
+        epochs=create_column(0, plan.task_count),
+        ready_indices=create_column(None, plan.task_count),
+        outputs=create_column(None, plan.task_count),
+        commits=create_column(None, plan.task_count),
         template_task_counts=template_task_counts,
         template_commit_counts=[0] * len(plan.templates),
         pending_output_count=len(unpack_indices(plan.output_indices)),
@@ -211,13 +247,63 @@ def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:
 
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(RunRecord)
+_columns_decoder = msgspec.msgpack.Decoder(tuple[list[bytes], list[int]])
+_COLUMN_DECODERS: dict[str, msgspec.msgpack.Decoder[Any]] = {
+    "pending_input_counts": msgspec.msgpack.Decoder(list[int]),
+    "pending_reader_counts": msgspec.msgpack.Decoder(list[int]),
+    "epochs": msgspec.msgpack.Decoder(list[int]),
+    "ready_indices": msgspec.msgpack.Decoder(list[int | None]),
+    "outputs": msgspec.msgpack.Decoder(list[OutputReference | None]),
+    "commits": msgspec.msgpack.Decoder(list[Commit | None]),
+}
+
+
+class RecordCapture:
+    """The present state of a segmented record, which may change while `encode` pauses."""
+
+    def __init__(self, record: RunRecord) -> None:
+        self._plan = record.plan  # Only its columns are read later, and they never change.
+        empty_columns: dict[str, Any] = {name: [] for name in _COLUMN_DECODERS}
+        plan = plan_packing.remove_columns(record.plan)
+        self._rest = _encoder.encode(msgspec.structs.replace(record, plan=plan, **empty_columns))
+        self._columns = [ColumnCapture(getattr(record, name)) for name in _COLUMN_DECODERS]
+
+    def encode(self) -> bytes:
+        frames = []
+        with contextlib.ExitStack() as captures:
+            for column in self._columns:
+                captures.callback(column.close)
+            for column in self._columns:
+                frames.append(encode_segments(column.iterate_segments()))
+                column.close()
+        plan = plan_packing.pack_plan(self._plan)
+        plan_columns = _encoder.encode((plan_packing.list_columns(plan), plan.column_sizes))
+        return join_frames([self._rest, plan_columns, *frames], bytes([SEGMENTED_FORMAT_VERSION]))
 
 
 def encode_record(record: RunRecord) -> bytes:
+    if is_segmented(record):
+        return RecordCapture(record).encode()
     return bytes([RECORD_FORMAT_VERSION]) + _encoder.encode(record)
 
 
-def decode_record(data: bytes) -> RunRecord:
+def is_segmented_encoding(data: bytes | memoryview) -> bool:
+    return data[0] == SEGMENTED_FORMAT_VERSION
+
+
+def _decode_segmented_record(data: memoryview) -> RunRecord:
+    rest, plan_columns, *frames = split_frames(data)
+    record = _decoder.decode(rest)
+    packed_plan = plan_packing.replace_columns(record.plan, *_columns_decoder.decode(plan_columns))
+    record.plan = plan_packing.unpack_plan(packed_plan)
+    for (name, decoder), frame in zip(_COLUMN_DECODERS.items(), frames, strict=True):
+        setattr(record, name, decode_segments(frame, decoder))
+    return record
+
+
+def decode_record(data: bytes | memoryview) -> RunRecord:
+    if is_segmented_encoding(data):
+        return _decode_segmented_record(memoryview(data)[1:])
     if data[0] == 1:
         return _decode_format_1(memoryview(data)[1:])
     return _decoder.decode(remove_format_version(data, RECORD_FORMAT_VERSION, "a run record"))

@@ -19,7 +19,7 @@ def release_worker(
     """Make the tasks of a suspected worker unowned. Handles in flight stay valid."""
     run.ownership.released_ids.add(worker_id)
     release_attempts(run, worker_id)
-    held_outputs = [item for item in run.record.outputs if item and item.holder == worker_id]
+    held_outputs = run.ownership.list_held_outputs(worker_id)
     if held_outputs:
         run.record.released_holders[worker_id] = has_exited
     if not has_exited and run.context.rules.version >= 4:
@@ -112,9 +112,6 @@ def list_needed_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReferenc
     reader_counts = run.record.pending_reader_counts
     return [
         output
-        for output in run.record.outputs
-        if output is not None
-        and output.holder == holder
-        and reader_counts[output.task_index]
-        and not output.is_durable
+        for output in run.ownership.list_held_outputs(holder)
+        if reader_counts[output.task_index] and not output.is_durable
     ]

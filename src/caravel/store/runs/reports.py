@@ -12,6 +12,10 @@ from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.run_metadata import add_python_version
 from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.task_warnings import find_warning_lines
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+    pause_if_due,
+)
 from caravel.store.runs.record import FaultCounts, RunRecord
 from caravel.store.runs.usage import compute_run_usage
 
@@ -59,7 +63,7 @@ def build_run_result(
     if not record.status.is_final:
         return RunResult(info, [], b"")
     output_indices = unpack_indices(record.plan.output_indices)
-    outputs = [record.outputs[index] for index in output_indices]
+    outputs = [record.outputs[index] for index in iterate_in_slices(output_indices)]
     if record.expansions:
         graph = TaskGraph(record.plan, record.expansions)
         outputs = [
@@ -94,7 +98,7 @@ def list_blob_ids(record: RunRecord) -> list[BlobId]:
         *record.plan.stored_blob_ids,
         *[
             blob_id
-            for item in record.outputs
+            for item in iterate_in_slices(record.outputs)
             if item and item.is_stored
             for blob_id in item.list_blob_ids(run_id)
         ],
@@ -127,11 +131,14 @@ def _get_stopped_start_times(record: RunRecord) -> dict[int, float]:
     return {item.task_index: item.started_at for item in record.stopped_attempts}
 
 
-def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
-    graph = TaskGraph(record.plan, record.expansions)
+def list_tasks(
+    record: RunRecord, start: int, stop: int, graph: TaskGraph | None = None
+) -> list[TaskInfo]:
+    graph = graph or TaskGraph(record.plan, record.expansions)
     no_faults, stopped_times = FaultCounts(), _get_stopped_start_times(record)
     tasks = []
     for index in range(max(start, 0), min(stop, len(record.outputs))):
+        pause_if_due()
         inputs, parent_index = list(graph.get_inputs(index)), graph.get_parent_index(index)
         # The first tasks of a returned graph wait only for the task that returned it.
         if (

@@ -11,6 +11,10 @@ from msgspec.structs import replace
 from caravel.protocol.dask_limits import UPDATE_TASK_NAME
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.task_graph import TaskGraph
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+    pause_if_due,
+)
 from caravel.store.runs.record import RunRecord
 
 
@@ -57,7 +61,7 @@ def discard_computed_outputs(record: RunRecord, package_change: str) -> RunRecor
     """
     graph = TaskGraph(record.plan, record.expansions)
     record = replace(record, plan=replace(record.plan), outputs=record.outputs.copy(), reuse=None)
-    for index, output in enumerate(record.outputs):
+    for index, output in enumerate(iterate_in_slices(record.outputs)):
         template = graph.get_template(index)
         is_root_import = index in record.reused_indices and not graph.get_inputs(index)
         if is_root_import and (template.name, template.retries) == ("get_output", 0):
@@ -86,6 +90,7 @@ def _discard_unrestorable_inputs(record: RunRecord) -> None:
         """Also discard what derives from it, so that no task reads two generations. Return all."""
         discarded_indices, derived_indices = [], [task_index]
         while derived_indices:
+            pause_if_due()
             if outputs[index := derived_indices.pop()] is not None:
                 outputs[index] = None
                 discarded_indices.append(index)
@@ -93,9 +98,10 @@ def _discard_unrestorable_inputs(record: RunRecord) -> None:
                 derived_indices += child_indices.get(index, ())
         return discarded_indices
 
-    pending_indices = [index for index, output in enumerate(outputs) if output is None]
+    pending_indices = [x for x, output in enumerate(iterate_in_slices(outputs)) if output is None]
     executed_indices = set(pending_indices)  # The retry computes or restores these.
     while pending_indices:
+        pause_if_due()
         for index in graph.get_inputs(pending_indices.pop()):
             if (output := outputs[index]) is None or output.is_durable:
                 continue
@@ -110,6 +116,8 @@ def _discard_unrestorable_inputs(record: RunRecord) -> None:
 
 def _remove_discarded_expansions(record: RunRecord) -> None:
     """A task that runs again may return another graph. Renumber the tasks of the other graphs."""
+    if not record.expansions:
+        return
     new_indices = {index: index for index in range(record.plan.task_count)}
     expansions, old_indices = [], itertools.count(record.plan.task_count)
     for expansion in record.expansions:

@@ -11,6 +11,10 @@ from caravel.protocol.reuse_matching import match_tasks, select_reused_outputs
 from caravel.protocol.run_data_messages import ImportedOutput, RunImports
 from caravel.protocol.task_graph import TaskGraph
 from caravel.protocol.tasks import OutputReference
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+    pause_if_due,
+)
 from caravel.store.runs.lineage import expect_restores
 from caravel.store.runs.record import Commit, ReuseState, RunRecord
 from caravel.store.runs.run import ActiveRun
@@ -28,8 +32,9 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
         # Returned graphs must still avoid its seeds, which the kept outputs have.
         unmatchable_state = replace(record.reuse, reusing_indices={}, matched_indices={})
         record.reuse = unmatchable_state if run.context.rules.version >= 5 else None
-    reused_outputs = [output for output in failed_record.outputs if output and output.is_durable]
+    reused_outputs = [x for x in iterate_in_slices(failed_record.outputs) if x and x.is_durable]
     for output in reused_outputs:  # The list grows by the ancestors.
+        pause_if_due()
         task_index = output.task_index
         if record.outputs[task_index] is not None:
             continue
@@ -45,6 +50,7 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
 
 def import_outputs(run: ActiveRun, imports: RunImports) -> None:
     for task_index, output in sorted((imports.reused_outputs | imports.referenced_outputs).items()):
+        pause_if_due()
         _import_output(run, task_index, output)
     # No task can recompute a referenced output.
     reused_indices = imports.reused_outputs.keys() - imports.referenced_outputs.keys()

@@ -35,10 +35,12 @@ class ApplyRules(FrozenRecord, frozen=True):
     # A task tries this many workers whose machines fail it. A repeat on one counts as a crash.
     max_faulty_worker_count: int = 0
     max_total_remainder_size: int = 0  # Of one run. Its specs allow for half of this.
+    segment_task_count: int = 0  # See `deferred_tasks`. With 0, no task is deferred.
 
 
 CURRENT_RULES = ApplyRules(
     version=5,
+    segment_task_count=limits.SEGMENT_TASK_COUNT,
     max_run_log_size=limits.MAX_TOTAL_RUN_LOG_SIZE,
     max_reported_function_count=limits.MAX_REPORTED_FUNCTION_COUNT,
     max_blob_tombstone_count=limits.MAX_BLOB_TOMBSTONE_COUNT,

@@ -20,7 +20,7 @@ from caravel.store.runs.concurrency import ConcurrencyLimiter
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.inline_sizes import InlineSizes
 from caravel.store.runs.ownership import TaskOwnership
-from caravel.store.runs.record import Commit, FaultCounts, ReuseState, RunRecord
+from caravel.store.runs.record import Commit, DeferredTasks, FaultCounts, ReuseState, RunRecord
 from caravel.store.runs.remainders import RemainderTable
 from caravel.store.runs.stored_sizes import REMAINDER_REASON, add_stored_size, get_storage_reason
 from caravel.store.runs.taints import TaintTracker
@@ -47,6 +47,9 @@ class ActiveRun:
         self.max_unannounced_size = limits.MAX_HEAP_OBJECT_SIZE
         self.limiter: ConcurrencyLimiter | None = None
         self.prepare_limiter(self.templates)
+
+    def replace_context(self, context: ApplyContext) -> None:
+        self.context, self.taints = context, TaintTracker(self.record, self.graph, context)
 
     def prepare_limiter(self, templates: Iterable[TaskTemplate]) -> None:
         """Call this before a task of `templates` becomes ready."""
@@ -146,17 +149,13 @@ class ActiveRun:
                 spec.max_inline_size = self.inline_sizes.max_sizes[True]
         return spec
 
-    def start_roots(self) -> None:
+    def start_roots(self, root_indices: list[int]) -> None:
         record, log_index = self.record, self.context.log_index
-        root_indices = [
-            index for index, count in enumerate(record.pending_input_counts) if not count
-        ]
         for task_index in root_indices:
             record.ready_indices[task_index] = log_index
             self.ownership.assign_task(task_index, None)
         if self.limiter:
             self.limiter.admit_tasks(None, root_indices, None)
-        self.finish_if_done()
 
     def claim_tasks(self, command: ClaimTasks) -> CommandResult:
         self.record.status = RunStatus.RUNNING
@@ -306,6 +305,8 @@ class ActiveRun:
         record, context = self.record, self.context
         task_index, output = command.task_index, command.output
         record.outputs[task_index] = reference
+        if reference.holder:
+            self.ownership.held_indices[reference.holder].append(task_index)
         record.commits[task_index] = Commit(
             command.worker_id,
             context.log_index,
@@ -334,9 +335,19 @@ class ActiveRun:
 
     def decrement_successors(self, task_index: int, owner: WorkerId | None) -> list[int]:
         """Return the successors that wait for no other input. They are ready and `owner`'s."""
+        successors = self.graph.get_successors(task_index)
+        if len(successors) > (max_count := self.context.rules.segment_task_count) > 0:
+            self.record.deferred_tasks.append(DeferredTasks(task_index, max_count, len(successors)))
+            self.context.deferring_run_ids.append(self.run_id)
+            successors = successors[:max_count]
+        return self.decrement_counters(successors, task_index, owner)
+
+    def decrement_counters(
+        self, successors: Iterable[int], ended_index: int | None, owner: WorkerId | None
+    ) -> list[int]:
         ready_indices = []
         record, pending_counts = self.record, self.record.pending_input_counts
-        for successor in self.graph.get_successors(task_index):
+        for successor in successors:
             pending_count = pending_counts[successor] = pending_counts[successor] - 1
             if not pending_count:
                 record.ready_indices[successor] = self.context.log_index
@@ -345,7 +356,7 @@ class ActiveRun:
         if record.tainted_indices:
             self.taints.taint_readers(ready_indices)
         if self.limiter:
-            return self.limiter.admit_tasks(task_index, ready_indices, owner)
+            return self.limiter.admit_tasks(ended_index, ready_indices, owner)
         return ready_indices
 
     def mark_ready(self, task_index: int, owner: WorkerId | None) -> None:
@@ -429,7 +440,7 @@ class ActiveRun:
         if not record.pending_output_count:
             if not record.assignments or self.context.rules.version == 1:
                 self.finish(RunStatus.COMPLETED)
-        elif record.failure is not None and not record.assignments:
+        elif record.failure is not None and not (record.assignments or record.deferred_tasks):
             self.finish(RunStatus.FAILED)
 
     def finish(self, status: RunStatus) -> None:

@@ -7,6 +7,9 @@ from collections.abc import Iterable, Mapping
 
 from caravel.protocol.plan import RANDOM_SEEDS_SIZE, build_task_seed, list_seed_streams
 from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.protocol.time_slices import (
+    iterate_in_slices,
+)
 from caravel.store.runs.record import RunRecord
 from caravel.store.runs.run import ActiveRun
 
@@ -50,7 +53,7 @@ def assign_reuse_seeds(
     returned graph also avoid the seeds of all the outputs that other graphs may take.
     """
     seeds, used_streams = run.record.plan.task_seeds, set[tuple[int, bytes]]()
-    for task_index, output in outputs.items():
+    for task_index, output in iterate_in_slices(outputs.items()):
         own_seed, seed = run.graph.get_random_seed(task_index), output.random_seed
         if len(seed) == _POSITION_SIZE:
             seed = own_seed[:RANDOM_SEEDS_SIZE] + seed
@@ -61,10 +64,12 @@ def assign_reuse_seeds(
     table_streams = run.reuse_table_streams if is_returned else set()
     offset = run.record.plan.seed_block_index % _BLOCK_COUNT * _POSITION_STRIDE * is_returned
     task_indices = task_indices if used_streams or table_streams or offset else ()
-    own_seeds = {x: run.graph.get_random_seed(x) for x in task_indices if x not in outputs}
+    own_seeds = {
+        x: run.graph.get_random_seed(x) for x in iterate_in_slices(task_indices) if x not in outputs
+    }
     max_position = max(map(_get_position, own_seeds.values()), default=0)
     stride = (max_position // _POSITION_STRIDE + 1) * _POSITION_STRIDE
-    for task_index, seed in own_seeds.items():
+    for task_index, seed in iterate_in_slices(own_seeds.items()):
         own_position = _get_position(seed)
         for position in range(own_position + offset, _MAX_POSITION + 1, stride) if seed else ():
             if position != own_position:

@@ -10,6 +10,9 @@ from caravel.protocol.plan import Plan
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.structs import Record
 from caravel.protocol.tasks import AttemptFailure
+from caravel.protocol.time_slices import (
+    pause_if_due,
+)
 from caravel.protocol.usage_messages import Attempt
 from caravel.protocol.worker_messages import (
     AnyTaskCommand,
@@ -27,6 +30,7 @@ from caravel.store.runs import attempts, recovery, restores, second_attempts
 from caravel.store.runs.command_validation import has_valid_task_indices
 from caravel.store.runs.commits import commit_task, finish_save
 from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.deferred_tasks import advance_run, start_run
 from caravel.store.runs.expansions import add_expansion
 from caravel.store.runs.lineage import expect_restores
 from caravel.store.runs.package_locks import lock_packages
@@ -49,6 +53,29 @@ class RunTableSnapshot(Record):
     records: list[bytes]
     worker_ids: list[WorkerId]
     committed_task_count: int
+
+
+def build_run(
+    context: ApplyContext,
+    header: RunHeader,
+    plan: Plan,
+    failed_record: RunRecord | None = None,
+    imports: RunImports | None = None,
+) -> ActiveRun:
+    """Return a run without ready tasks. This changes nothing but the lists of `context`."""
+    record = create_record(header, plan, context.now, context.rules.segment_task_count)
+    run = ActiveRun(record, context)
+    if failed_record is not None:
+        for expansion in failed_record.expansions:
+            pause_if_due()
+            add_expansion(run, expansion)
+        reuse_durable_outputs(run, failed_record)
+    if imports is not None:
+        import_outputs(run, imports)
+    if record.reused_indices:
+        expect_restores(run, range(len(record.outputs)))
+    context.new_blob_ids.extend(list_blob_ids(record))
+    return run
 
 
 class RunTable:
@@ -80,22 +107,27 @@ class RunTable:
         imports: RunImports | None = None,
     ) -> None:
         """Save a run with a new ID and a valid `plan`."""
-        run = ActiveRun(create_record(header, plan, self.context.now), self.context)
-        self.runs[header.run_id] = run
-        if header.parent_run_id:
-            self.nested_run_ids.add(header.run_id)
-        if failed_record is not None:
-            for expansion in failed_record.expansions:
-                add_expansion(run, expansion)
-            reuse_durable_outputs(run, failed_record)
-        if imports is not None:
-            import_outputs(run, imports)
-        if run.record.reused_indices:
-            expect_restores(run, range(len(run.record.outputs)))
+        self.add_built_run(build_run(self.context, header, plan, failed_record, imports))
+
+    def add_built_run(self, run: ActiveRun) -> None:
+        """`run` is from `build_run`, possibly with a context of its own."""
+        if run.context is not self.context:
+            self.context.new_blob_ids += run.context.new_blob_ids
+            self.context.run_growths += run.context.run_growths
+            run.replace_context(self.context)
+        self.runs[run.run_id] = run
+        if run.record.header.parent_run_id:
+            self.nested_run_ids.add(run.run_id)
         self._expected_task_count += run.remaining_task_count
-        self.context.new_blob_ids.extend(list_blob_ids(run.record))
-        run.start_roots()
+        start_run(run)
+        if run.record.deferred_tasks:
+            self.context.deferring_run_ids.append(run.run_id)
         self._finish_command(run)
+
+    def advance_run(self, run_id: RunId) -> None:
+        if run := self.runs.get(run_id):
+            advance_run(run)
+            self._finish_command(run)
 
     def apply_command(self, command: AnyTaskCommand) -> None:
         """Apply `command` and put its result in the outbox. A finished run ignores it."""

@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.limits import MAX_NARROW_DEGREE, MIB
+from caravel.protocol.limits import MAX_NARROW_DEGREE, MIB, SEGMENT_TASK_COUNT
 from caravel.protocol.placement import LINK_WEIGHT, InputSummary
 from caravel.protocol.tasks import OutputReference, TaskSpec
 from caravel.store.leader.hints.groups import RunGroups
@@ -135,7 +135,7 @@ class RunHomes:
         routes: Routes = {}
         opened_indices: list[int] = []
         successors = run.get_successors(output.task_index)
-        for join_index in successors:
+        for join_index in successors[:SEGMENT_TASK_COUNT]:  # The others fetch it when ready.
             if not run.record.pending_input_counts[join_index]:
                 continue
             input_count = run.graph.count_inputs(join_index)

@@ -3,8 +3,10 @@
 import heapq
 import itertools
 import time
+from array import array
 from collections import Counter
 from collections.abc import Callable, Iterator
+from typing import Any
 
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_PRIORITY
@@ -16,12 +18,18 @@ from caravel.protocol.placement import (
     TaskProfile,
 )
 from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.time_slices import (
+    SlicedCall,
+    iterate_in_slices,
+    pause_if_due,
+)
 from caravel.protocol.worker_messages import MemoryNeed
 from caravel.store.leader.hints.groups import RunGroups
 from caravel.store.leader.hints.homes import RunHomes
 from caravel.store.leader.hints.running_work import RunningWork
 from caravel.store.leader.hints.urgency import UserBacklog, compute_urgency_key
 from caravel.store.runs.needs import is_mixed
+from caravel.store.runs.record import is_segmented
 from caravel.store.runs.run import ActiveRun
 
 # Longer paths go first, so that a run ends evenly. A task yields one level per this many earlier
@@ -44,21 +52,23 @@ class RunHints:
         count_pool_slots: Callable[[], int],
         get_prior: Callable[[TaskTemplate], TaskEstimate],
         get_usual_size: Callable[[], float],
+        start_call: Callable[[SlicedCall[Any]], object] = SlicedCall.finish,
     ) -> None:
+        self._start_call = start_call
         self.run = run
         self.backlog = backlog
         self.groups = RunGroups(run.graph)
         self.homes = RunHomes(run, self.groups, self.estimate_output_size)
         self.estimates: list[TaskEstimate] = []  # By template index.
         self.work_s = 0.0  # The slot time of the uncommitted tasks.
-        self.heights: list[int] = []  # By task index: the tasks on the longest path after it.
+        self.heights = array("I")  # By task index: the tasks on the longest path after it.
         self.is_chained = bytearray()  # By task index: it is the only input of its only successor.
         self.running_work = RunningWork()
         self.has_resource_needs = False
         self.is_mixed = False  # See `store.leader.needs`.
         self.has_item_readers = False
         self.max_slots, self._team = 0, ""  # See `RunSummary`.
-        self.stages_per_task = 1 / (LOOKAHEAD_TASKS_PER_SLOT * count_pool_slots())
+        self.stages_per_task = 0.0
         self._count_pool_slots = count_pool_slots
         self._get_prior = get_prior
         self._get_usual_size = get_usual_size
@@ -81,8 +91,20 @@ class RunHints:
         self._later_indices = self._iterate_sequential_order()
         self._frontier_index = 0
         self._restores: list[tuple[float, int]] = []  # A heap of positions and task indices.
+        self._peak_call: SlicedCall[None] | None = None
+        self.indexing_call: SlicedCall[None] | None = None  # Until it is done, no task has hints.
+        if is_segmented(run.record):
+            self._add_new_templates()
+            self.indexing_call = SlicedCall(self._index_run)
+            start_call(self.indexing_call)
+        else:
+            self._index_run()
+
+    def _index_run(self) -> None:
+        """No command of the run may be applied meanwhile."""
         self.add_new_tasks()
-        for task_index in filter(run.record.outputs.__getitem__, run.record.assignments):
+        self.stages_per_task = 1 / (LOOKAHEAD_TASKS_PER_SLOT * self._count_pool_slots())
+        for task_index in filter(self.run.record.outputs.__getitem__, self.run.record.assignments):
             self.add_restore(task_index)
 
     def set_quota(self, max_slots: int, team: str) -> bool:
@@ -95,10 +117,8 @@ class RunHints:
         """Call this whenever a worker gets the restore, which may then wait for memory."""
         heapq.heappush(self._restores, (self.positions.get(task_index, task_index), task_index))
 
-    def add_new_tasks(self) -> None:
-        """Cover the tasks and templates that the run has gained."""
-        run, record, start = self.run, self.run.record, len(self.heights)
-        task_count = len(record.outputs)
+    def _add_new_templates(self) -> None:
+        run, record = self.run, self.run.record
         for index in range(len(self.estimates), len(record.template_task_counts)):
             template = run.templates[index]
             prior = self._get_prior(template)
@@ -107,16 +127,22 @@ class RunHints:
             self.has_item_readers |= template.item_readers is not None
             self.has_resource_needs |= template.cpu_count > 1 or template.memory_size > 0
             self.is_mixed |= is_mixed([template])
-        self.heights += [0] * (task_count - start)
+
+    def add_new_tasks(self) -> None:
+        """Cover the tasks and templates that the run has gained."""
+        run, record, start = self.run, self.run.record, len(self.heights)
+        task_count = len(record.outputs)
+        self._add_new_templates()
+        self.heights.frombytes(bytes(self.heights.itemsize * (task_count - start)))
         self.groups.add_tasks(range(start, task_count))
         self.is_chained += bytes(task_count - start)
         self._index_tasks(range(start, task_count))
         self._position_returned_tasks(range(max(start, record.plan.task_count), task_count))
-        template_indices = set(map(run.get_template_index, range(start, task_count)))
-        for index, commit in enumerate(record.commits[start:], start):
-            if commit and (output := record.outputs[index]):
-                estimate = self.estimates[run.get_template_index(index)]
-                estimate.add_sample(commit.duration_s, output.size)
+        template_indices = set()
+        for index in iterate_in_slices(range(start, task_count)):
+            template_indices.add(template_index := run.get_template_index(index))
+            if (commit := record.commits[index]) and (output := record.outputs[index]):
+                self.estimates[template_index].add_sample(commit.duration_s, output.size)
         for template_index in sorted(template_indices):
             self._update_work(template_index)
 
@@ -124,6 +150,7 @@ class RunHints:
         """Divide each parent's interval. In deep recursion positions tie, and indices decide."""
         get_parent_index = self.run.graph.get_parent_index
         for parent_index, group in itertools.groupby(task_indices, get_parent_index):
+            pause_if_due()
             assert parent_index is not None
             indices = self._returned_indices[parent_index] = list(group)
             grandparent_index = get_parent_index(parent_index)
@@ -135,7 +162,7 @@ class RunHints:
     def _index_tasks(self, task_indices: range) -> None:
         heights, counts = self.heights, self._height_counts
         graph, outputs = self.run.graph, self.run.record.outputs
-        for index in reversed(task_indices):
+        for index in iterate_in_slices(reversed(task_indices)):
             height = 0
             if successors := graph.get_successors(index):
                 successor = successors[0]
@@ -143,7 +170,8 @@ class RunHints:
                     height = heights[index] = heights[successor] + 1
                     self.is_chained[index] = graph.count_inputs(successor) == 1
                 else:
-                    height = heights[index] = max(map(heights.__getitem__, successors)) + 1
+                    height = max(map(heights.__getitem__, iterate_in_slices(successors))) + 1
+                    heights[index] = height
             if outputs[index] is None:
                 while height >= len(counts):
                     counts.append(0)
@@ -294,7 +322,11 @@ class RunHints:
         if (now := time.monotonic()) >= self._memory_need_expiry_time:
             lifetime_s = MEMORY_NEED_LIFETIME_PER_TASK_S * len(self.heights)
             self._memory_need_expiry_time = now + lifetime_s
-            self._required_size = self._compute_sequential_peak_size()
+            if not is_segmented(self.run.record):
+                self._update_required_size()
+            elif self._peak_call is None or self._peak_call.is_done:
+                self._peak_call = SlicedCall(self._update_required_size)
+                self._start_call(self._peak_call)
         return MemoryNeed(self._find_frontier_index(), self._required_size // max(worker_count, 1))
 
     def _find_frontier_index(self) -> int:
@@ -323,20 +355,26 @@ class RunHints:
             if index in self._returned_indices:
                 iterators.append(iter(self._returned_indices[index]))
 
-    def _compute_sequential_peak_size(self) -> int:
+    def _update_required_size(self) -> None:
+        """Compute the peak size of a sequential execution. Meanwhile the run may gain tasks."""
         run, outputs = self.run, self.run.record.outputs
-        task_indices = list(self._iterate_sequential_order())
-        positions = {index: position for position, index in enumerate(task_indices)}
+        task_count = len(self.heights)
+        order = filter(task_count.__gt__, self._iterate_sequential_order())
+        task_indices = array("I", iterate_in_slices(order))
+        positions = array("I", [0]) * task_count
+        for position, index in enumerate(iterate_in_slices(task_indices)):
+            positions[index] = position
         released_sizes: dict[int, float] = {}  # By the position of the last reader.
         stored_size = peak_size = 0.0
-        for position, index in enumerate(task_indices):
+        for position, index in enumerate(iterate_in_slices(task_indices)):
             output, estimate = outputs[index], self.estimates[run.get_template_index(index)]
             size = output.size if output else estimate.output_size
             if size > MAX_INLINE_OUTPUT_SIZE and (successors := run.get_successors(index)):
                 stored_size += size
-                last_position = max(map(positions.__getitem__, successors))
+                known_successors = filter(task_count.__gt__, successors)
+                last_position = max(map(positions.__getitem__, known_successors), default=position)
                 released_sizes[last_position] = released_sizes.get(last_position, 0) + size
             if output is None and stored_size > peak_size:
                 peak_size = stored_size
             stored_size -= released_sizes.pop(position, 0)
-        return int(peak_size)
+        self._required_size = int(peak_size)

@@ -2,6 +2,7 @@
 
 import functools
 from collections.abc import Callable
+from typing import Any
 
 from xxhash import xxh3_64_intdigest
 
@@ -25,6 +26,9 @@ from caravel.protocol.read_sizes import (
 )
 from caravel.protocol.resources import Need
 from caravel.protocol.tasks import summarize_inputs
+from caravel.protocol.time_slices import (
+    SlicedCall,
+)
 from caravel.protocol.worker_messages import (
     CollectInputs,
     CommandResult,
@@ -49,7 +53,14 @@ MAX_SPREAD_TASKS_PER_WORKER = 4  # A larger offer reaches most workers anyway.
 
 
 class ShardHints:
-    def __init__(self, table: RunTable, registry: WorkerRegistry) -> None:
+    def __init__(
+        self,
+        table: RunTable,
+        registry: WorkerRegistry,
+        start_call: Callable[[SlicedCall[Any]], object] = SlicedCall.finish,
+    ) -> None:
+        self.on_indexing: Callable[[RunId, SlicedCall[None]], None] = lambda run_id, call: None
+        self._start_call = start_call
         self.backlogs = UserBacklogs()
         self.get_max_slots: Callable[[ActiveRun], int] = lambda run: 0
         self.get_team: Callable[[str], str] = lambda user: user
@@ -60,8 +71,8 @@ class ShardHints:
         self._usual_estimate = TaskEstimate()  # Of all functions, likewise.
         self._collectors = CollectorNotices(registry)
 
-    def get_run_hints(self, run_id: RunId) -> RunHints | None:
-        """Return None for a finished run."""
+    def get_run_hints(self, run_id: RunId, needs_tasks: bool = True) -> RunHints | None:
+        """Return None for a finished run, and with `needs_tasks` until its tasks are indexed."""
         if (run := self._table.runs.get(run_id)) is None:
             return None
         hints = self._runs.get(run_id)
@@ -73,9 +84,14 @@ class ShardHints:
                 functools.partial(self._registry.count_pool_slots, run.record),
                 self._get_prior,
                 lambda: self._usual_estimate.output_size,
+                self._start_call,
             )
             self._apply_quota(hints)
-        elif len(hints.heights) != len(run.record.outputs):
+            if hints.indexing_call and not hints.indexing_call.is_done:
+                self.on_indexing(run_id, hints.indexing_call)
+        if hints.indexing_call and not hints.indexing_call.is_done:
+            return None if needs_tasks else hints
+        if len(hints.heights) != len(run.record.outputs):
             hints.add_new_tasks()
             self._apply_quota(hints)
         return hints
@@ -96,6 +112,8 @@ class ShardHints:
 
     def remove_run(self, run_id: RunId) -> None:
         if hints := self._runs.pop(run_id, None):
+            if hints.indexing_call:
+                hints.indexing_call.cancel()
             header = hints.run.record.header
             self._collectors.record_finished_run(hints)
             work_s = hints.finished_work_s + get_uncommitted_slot_s(hints.run.record)

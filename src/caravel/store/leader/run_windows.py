@@ -1,0 +1,105 @@
+"""Bounds the commands that one run has in flight, so that they delay no other run's."""
+
+import dataclasses
+from collections import deque
+from collections.abc import Callable
+
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, TaskCommand
+from caravel.store.commands import Command, ReleaseWorker
+from caravel.store.runs.run import ActiveRun
+
+# In units of a narrow task's commit, which takes a leader about 40 µs. A smaller run has no window.
+WINDOW_COST = 512
+EDGES_PER_COST_UNIT = 64
+CLAIMED_TASKS_PER_COST_UNIT = 4
+
+
+@dataclasses.dataclass(slots=True)
+class _Window:
+    waiting_commands: deque[Command] = dataclasses.field(default_factory=deque)
+    # Of the commands without a result, by worker and request ID.
+    costs: dict[tuple[WorkerId, int], int] = dataclasses.field(default_factory=dict)
+    total_cost: int = 0
+    is_paused: bool = False
+
+
+class RunWindows:
+    """The commands of one run keep their order."""
+
+    def __init__(
+        self, get_run: Callable[[RunId], ActiveRun | None], queue_command: Callable[[Command], None]
+    ) -> None:
+        self.windows: dict[RunId, _Window] = {}
+        self.waiting_count = 0
+        self._get_run = get_run
+        self._queue_command = queue_command
+
+    def add_command(self, command: Command) -> None:
+        if type(command) is ReleaseWorker:
+            self._queue_worker_commands(command.worker_id)
+        run_id: RunId | None = getattr(command, "run_id", None)
+        if run_id is None:
+            self._queue_command(command)
+        elif (window := self.windows.get(run_id)) is None:
+            if (run := self._get_run(run_id)) and len(run.record.outputs) > WINDOW_COST:
+                self._send_command(self.windows.setdefault(run_id, _Window()), command, run)
+            else:
+                self._queue_command(command)
+        elif window.waiting_commands or window.is_paused or window.total_cost >= WINDOW_COST:
+            window.waiting_commands.append(command)
+            self.waiting_count += 1
+        else:
+            self._send_command(window, command, self._get_run(run_id))
+
+    def handle_result(self, worker_id: WorkerId, result: CommandResult) -> None:
+        if window := self.windows.get(result.run_id):
+            window.total_cost -= window.costs.pop((worker_id, result.request_id), 0)
+
+    def pause_run(self, run_id: RunId) -> None:
+        self.windows.setdefault(run_id, _Window()).is_paused = True
+
+    def resume_run(self, run_id: RunId) -> None:
+        if window := self.windows.get(run_id):
+            window.is_paused = False
+
+    def queue_waiting_commands(self) -> None:
+        """Call this after the results of a log entry."""
+        for run_id, window in list(self.windows.items()):
+            run, commands = self._get_run(run_id), window.waiting_commands
+            window.is_paused &= run is not None
+            while commands and window.total_cost < WINDOW_COST and not window.is_paused:
+                self.waiting_count -= 1
+                self._send_command(window, commands.popleft(), run)
+            if not (commands or window.costs or window.is_paused):
+                del self.windows[run_id]
+
+    def _send_command(self, window: _Window, command: Command, run: ActiveRun | None) -> None:
+        if isinstance(command, TaskCommand):
+            key, cost = (command.worker_id, command.request_id), _estimate_cost(command, run)
+            window.costs[key] = window.costs.get(key, 0) + cost
+            window.total_cost += cost
+        self._queue_command(command)
+
+    def _queue_worker_commands(self, worker_id: WorkerId) -> None:
+        """A command after its sender's release would mark that worker as live again."""
+        for run_id, window in self.windows.items():
+            if window.is_paused:
+                continue
+            commands, window.waiting_commands = window.waiting_commands, deque()
+            for command in commands:
+                if isinstance(command, TaskCommand) and command.worker_id == worker_id:
+                    self.waiting_count -= 1
+                    self._send_command(window, command, self._get_run(run_id))
+                else:
+                    window.waiting_commands.append(command)
+
+
+def _estimate_cost(command: TaskCommand, run: ActiveRun | None) -> int:
+    if type(command) is CommitTask and run and 0 <= command.task_index < len(run.record.outputs):
+        index, graph = command.task_index, run.graph
+        edge_count = graph.count_inputs(index) + len(graph.get_successors(index))
+        return 1 + edge_count // EDGES_PER_COST_UNIT
+    if type(command) is ClaimTasks:
+        return 1 + len(command.tasks) // CLAIMED_TASKS_PER_COST_UNIT
+    return 1
