@@ -55,6 +55,7 @@ if TYPE_CHECKING:
     )
     from caravel.protocol.failure_values import TaskFailure
     from caravel.protocol.pipeline_info import PipelineInfo
+    from caravel.protocol.quotas import QuotaInfo
     from caravel.protocol.usage_messages import UserUsage
     from caravel.task_io.atomic_files import write_atomically
 
@@ -82,6 +83,7 @@ __all__ = [
     "PipelineInfo",
     "PipelineNotFoundError",
     "PoolInfo",
+    "QuotaInfo",
     "Run",
     "RunFailedError",
     "RunFailure",
@@ -129,6 +131,7 @@ _MODULE_NAMES = {
     "TimeReport": "caravel.client.time_report",
     "PipelineInfo": "caravel.protocol.pipeline_info",
     "PoolInfo": "caravel.protocol.client_messages",
+    "QuotaInfo": "caravel.protocol.quotas",
     "UserUsage": "caravel.protocol.usage_messages",
     "connect": "caravel.client.client",
     "connect_async": "caravel.client.async_client",

@@ -182,7 +182,7 @@ class FuzzedShard:
             snapshots.append(msgspec.msgpack.encode(state.create_snapshot()))
             rows, _ = await state.history.read_usage(ListUsage())
             for row in msgspec.msgpack.decode(msgspec.msgpack.encode(rows)):
-                assert all(0 <= value < math.inf for value in row[1:])
+                assert all(0 <= value < math.inf for value in row[1:-1])  # The last is the team.
         assert snapshots[0] == snapshots[1]
 
 

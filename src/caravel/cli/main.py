@@ -35,6 +35,7 @@ _PORTABLE_COMMANDS = {
     "token": "serve_commands:print_token",
     "nodes": "node_commands:print_nodes",
     "pools": "pool_command:list_pools",
+    "quota": "quota_commands:quota_group",
     "drain": "node_commands:drain_worker",
 }
 _LINUX_COMMANDS = {

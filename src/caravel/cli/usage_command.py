@@ -14,23 +14,25 @@ _TIME_HELP = "An age such as 30d, or a time such as 2027-01-08T06:00."
 
 @click.option("--since", metavar="TIME", help=_TIME_HELP)
 @click.option("--until", metavar="TIME", help=_TIME_HELP)
+@click.option("--by-team", is_flag=True, help="Show one row for each team.")
 @cluster_option
 @json_option
 def show_usage(
-    since: str | None, until: str | None, cluster_file: Path | None, as_json: bool
+    since: str | None, until: str | None, by_team: bool, cluster_file: Path | None, as_json: bool
 ) -> None:
     """Show each user's runs, tasks, slot time, waiting time and stored bytes."""
     period = parse_time_option(since, "--since"), parse_time_option(until, "--until")
     with open_client(cluster_file) as client:
-        rows = client.list_usage(*period)
+        rows = client.list_usage(*period, by_team=by_team)
     if as_json:
         print_json(rows)
         return
+    fields = ["team"] if by_team else ["user", "team"] if any(x.team for x in rows) else ["user"]
     print_table(
-        ["USER", "RUNS", "TASKS", "SLOT TIME", "WAIT", "STORED"],
+        [*map(str.upper, fields), "RUNS", "TASKS", "SLOT TIME", "WAIT", "STORED"],
         [
             (
-                row.user,
+                *[getattr(row, field) for field in fields],
                 row.run_count,
                 row.task_count,
                 format_duration(row.slot_s),

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import click
+from msgspec.structs import asdict
 
 from caravel.cli.output import (
     cluster_option,
@@ -25,28 +26,43 @@ from caravel.protocol.client_messages import UserInfo
     help="The cluster file to write.",
 )
 @click.option("--admin", is_flag=True, help="Allow operations on every user's runs.")
+@click.option("--team", metavar="NAME", help="Put the user in this team, whose quota then applies.")
 @cluster_option
 @json_option
 def issue_credentials(
-    name: str, output: Path, admin: bool, cluster_file: Path | None, as_json: bool
+    name: str, output: Path, admin: bool, team: str | None, cluster_file: Path | None, as_json: bool
 ) -> None:
     """Write a cluster file with a new credential, to give to the user.
 
     NAME: The user name, which owns the user's runs.
     """
     config = load_cluster_config(cluster_file)
-    user = users.issue_user_file(config, name, "admin" if admin else "user", output)
+    user = users.issue_user_file(config, name, "admin" if admin else "user", output, team)
     if as_json:
-        print_json(user)
+        print_json(_add_team(user, users.read_teams(config)))
     else:
-        _print_users([user], as_json=False)
+        _print_users([user], users.read_teams(config), as_json=False)
+
+
+@click.argument("name")
+@click.argument("team", required=False)
+@cluster_option
+def set_team(name: str, team: str | None, cluster_file: Path | None) -> None:
+    """Move a user to another team. It applies to all their credentials and running runs.
+
+    NAME: The user name.
+
+    TEAM: The team's name. Without it, the user leaves their team.
+    """
+    users.set_team(load_cluster_config(cluster_file), name, team)
 
 
 @cluster_option
 @json_option
 def list_credentials(cluster_file: Path | None, as_json: bool) -> None:
     """List the issued credentials."""
-    _print_users(users.list_users(load_cluster_config(cluster_file)), as_json)
+    config = load_cluster_config(cluster_file)
+    _print_users(users.list_users(config), users.read_teams(config), as_json)
 
 
 @click.argument("name_or_id")
@@ -58,21 +74,33 @@ def revoke_credentials(name_or_id: str, cluster_file: Path | None, as_json: bool
     NAME_OR_ID: A credential ID, or a user name for all.
     """
     config = load_cluster_config(cluster_file)
-    _print_users(users.revoke_credentials(config, name_or_id), as_json)
+    teams = users.read_teams(config)  # The caller may be revoking their own credential.
+    _print_users(users.revoke_credentials(config, name_or_id), teams, as_json)
 
 
-def _print_users(user_infos: list[UserInfo], as_json: bool) -> None:
+def _add_team(user: UserInfo, teams: dict[str, str]) -> dict[str, object]:
+    return {**asdict(user), "team": teams.get(user.name)}
+
+
+def _print_users(user_infos: list[UserInfo], teams: dict[str, str], as_json: bool) -> None:
     if as_json:
-        print_json(user_infos)
+        print_json([_add_team(user, teams) for user in user_infos])
         return
     rows = [
-        [user.credential_id, user.name, user.role, "revoked" if user.is_revoked else "valid"]
+        [
+            user.credential_id,
+            user.name,
+            user.role,
+            "revoked" if user.is_revoked else "valid",
+            teams.get(user.name),
+        ]
         for user in user_infos
     ]
-    print_table(["CREDENTIAL", "USER", "ROLE", "STATE"], rows)
+    print_table(["CREDENTIAL", "USER", "ROLE", "STATE", "TEAM"], rows)
 
 
 user_group = create_report_group("Issue, list and revoke credentials.", list_credentials)
 user_group.command("issue")(issue_credentials)
 user_group.command("list")(list_credentials)
+user_group.command("set-team")(set_team)
 user_group.command("revoke")(revoke_credentials)

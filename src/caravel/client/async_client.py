@@ -26,6 +26,7 @@ from caravel.client.options import (
     validate_text,
 )
 from caravel.client.pools import list_pools
+from caravel.client.quotas import list_quotas, update_quotas
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.client.trust import check_imported_outputs, delegated_run_ids
 from caravel.configuration.cluster_file import (
@@ -43,8 +44,9 @@ from caravel.protocol.errors import (
 from caravel.protocol.identifiers import RunId, parse_run_id
 from caravel.protocol.pages import merge_run_pages
 from caravel.protocol.pipeline_info import PipelineInfo
+from caravel.protocol.quotas import QuotaInfo, UpdateQuotas, parse_quota
 from caravel.protocol.run_data_messages import RunImports
-from caravel.protocol.usage_messages import ListUsage, UserUsage, merge_usage
+from caravel.protocol.usage_messages import ListUsage, UserUsage, merge_usage, sum_usage_by_team
 
 if TYPE_CHECKING:
     from caravel.graph.compiler import CompiledGraph
@@ -280,6 +282,7 @@ class AsyncClient:
         since: datetime | float | None = None,
         until: datetime | float | None = None,
         *,
+        by_team: bool = False,
         timeout: float | None = REQUEST_TIMEOUT_S,
     ) -> list[UserUsage]:
         request = ListUsage(
@@ -289,7 +292,22 @@ class AsyncClient:
             raise InvalidArgumentError(f"{since=} is later than {until=}")
         timeout_s = Deadline(timeout).remaining_s
         shard_rows = await self.router.call_current_shards(request, list[UserUsage], timeout_s)
-        return merge_usage(itertools.chain(*shard_rows))
+        rows = merge_usage(itertools.chain(*shard_rows))
+        return sum_usage_by_team(rows) if by_team else rows
+
+    async def set_quota(
+        self,
+        name: str,
+        max_slots: int | None = None,
+        pools: Sequence[str] | None = None,
+        *,
+        timeout: float | None = REQUEST_TIMEOUT_S,
+    ) -> None:
+        update = UpdateQuotas([parse_quota(name, max_slots, pools)])
+        await update_quotas(self.router, update, Deadline(timeout))
+
+    async def list_quotas(self, *, timeout: float | None = REQUEST_TIMEOUT_S) -> list[QuotaInfo]:
+        return await list_quotas(self.router, Deadline(timeout).remaining_s)
 
     async def list_pools(self, *, timeout: float | None = REQUEST_TIMEOUT_S) -> list[PoolInfo]:
         return await list_pools(self.router, Deadline(timeout).remaining_s)

@@ -28,6 +28,7 @@ from caravel.configuration.cluster_file import (
 )
 from caravel.protocol.client_messages import PoolInfo, RunInfo, RunStatus
 from caravel.protocol.pipeline_info import PipelineInfo
+from caravel.protocol.quotas import QuotaInfo
 from caravel.protocol.usage_messages import UserUsage
 
 if TYPE_CHECKING:
@@ -196,14 +197,37 @@ class Client:
         since: datetime | float | None = None,
         until: datetime | float | None = None,
         *,
+        by_team: bool = False,
         timeout: float | None = REQUEST_TIMEOUT_S,
     ) -> list[UserUsage]:
         """Return each user's totals over the runs that finished from `since` to `until`.
 
         The bounds are datetimes or Unix times. An unfinished run counts as if it finished now.
         Deleting a run changes only `stored_size`. An ordinary user gets only their own row.
+        With `by_team`, a row has the totals of the current members of `team`, and an empty `user`.
         """
-        return self._run_coroutine(self._async_client.list_usage(since, until, timeout=timeout))
+        return self._run_coroutine(
+            self._async_client.list_usage(since, until, by_team=by_team, timeout=timeout)
+        )
+
+    def set_quota(
+        self,
+        name: str,
+        max_slots: int | None = None,
+        pools: Sequence[str] | None = None,
+        *,
+        timeout: float | None = REQUEST_TIMEOUT_S,
+    ) -> None:
+        """Replace the quota of the user or the team `name`. Only an admin may.
+
+        `max_slots` bounds the slots of their running tasks, over all shards, and `pools` lists the
+        pools that they may use. None is no limit. The quota also applies to unfinished runs.
+        """
+        self._run_coroutine(self._async_client.set_quota(name, max_slots, pools, timeout=timeout))
+
+    def list_quotas(self, *, timeout: float | None = REQUEST_TIMEOUT_S) -> list[QuotaInfo]:
+        """Return the quotas, by name. An ordinary user gets only their own and their team's."""
+        return self._run_coroutine(self._async_client.list_quotas(timeout=timeout))
 
     def list_pools(self, *, timeout: float | None = REQUEST_TIMEOUT_S) -> list[PoolInfo]:
         """Return the pools that have had a worker, and those that unfinished runs name."""

@@ -20,6 +20,7 @@ from caravel.protocol.client_messages import (
     SetShardAddresses,
 )
 from caravel.protocol.errors import ConfigurationError
+from caravel.protocol.quotas import SyncQuotas
 
 
 def publish_shard(cluster_file: Path, shard_index: int) -> None:
@@ -45,6 +46,7 @@ def publish_shard(cluster_file: Path, shard_index: int) -> None:
     for index, earlier_addresses in enumerate(config.shards[:shard_index]):
         entry = SetShardAddresses(index, earlier_addresses, config.get_shard_version(index))
         call_shard(config, shard_index, entry)
+    call_shard(config, shard_index, SyncQuotas())
     call_shard(config, shard_index, addition)
     call_shard(config, 0, addition)
     config = _refresh_and_check_shard(config, shard_index, addition.addresses)

@@ -10,6 +10,13 @@ from caravel.cluster.shard_requests import call_every_shard, call_shard, refresh
 from caravel.configuration.cluster_file import ClusterConfig, save_cluster_config
 from caravel.protocol.client_messages import ListUsers, PutUser, UserInfo, build_wildcard_id
 from caravel.protocol.errors import ConfigurationError
+from caravel.protocol.quotas import (
+    QUOTA_SHARD_INDEX,
+    ReadQuotas,
+    SyncQuotas,
+    UpdateQuotas,
+    parse_quota_name,
+)
 from caravel.transport.credentials import (
     CREDENTIAL_ID_LENGTH,
     NODE_PRINCIPAL,
@@ -31,9 +38,13 @@ def list_user_records(config: ClusterConfig) -> list[UserInfo]:
 
 
 def issue_user_file(
-    config: ClusterConfig, name: str, role: Literal["admin", "user"], output_file: Path
+    config: ClusterConfig,
+    name: str,
+    role: Literal["admin", "user"],
+    output_file: Path,
+    team: str | None = None,
 ) -> UserInfo:
-    """Write a cluster file with a new credential of the user `name`."""
+    """Write a cluster file with a new credential of `name`, whose team stays if `team` is None."""
     credentials = issue_credentials(config.credentials, name, role)
     if name == NODE_PRINCIPAL.name and role != "admin":
         raise ConfigurationError(f"name={name!r} owns the operator's runs; choose another name")
@@ -42,6 +53,8 @@ def issue_user_file(
             f"output={output_file} must be a new file in an existing directory"
         )
     config = refresh_shard_map(config)
+    if team is not None:  # First, so that the credential never escapes the team's quota.
+        set_team(config, name, team)
     user = UserInfo(name, role, credentials.principal.credential_id, is_revoked=False)
     # Recorded first, so that no credential exists that cannot be listed and revoked.
     call_shard(config, 0, PutUser(user))
@@ -52,6 +65,18 @@ def issue_user_file(
     user_config.min_membership_versions = config.min_membership_versions
     save_cluster_config(user_config, output_file)
     return user
+
+
+def read_teams(config: ClusterConfig) -> dict[str, str]:
+    """Return the team of each user who has one."""
+    content: UpdateQuotas = call_shard(config, QUOTA_SHARD_INDEX, ReadQuotas(), UpdateQuotas)
+    return content.teams
+
+
+def set_team(config: ClusterConfig, name: str, team: str | None) -> None:
+    teams = {parse_quota_name(name): "" if team is None else parse_quota_name(team, "team")}
+    call_shard(config, QUOTA_SHARD_INDEX, UpdateQuotas(teams=teams))
+    call_every_shard(refresh_shard_map(config), SyncQuotas())
 
 
 def revoke_credentials(config: ClusterConfig, name_or_id: str) -> list[UserInfo]:

@@ -11,6 +11,7 @@ from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.membership import MemberChange, Membership
 from caravel.protocol.pipeline_messages import PipelineOrigin, PipelineRequest
 from caravel.protocol.plan import Plan
+from caravel.protocol.quotas import ListQuotas, ReadQuotas, SyncQuotas, UpdateQuotas
 from caravel.protocol.resources import DEFAULT_POOL, Resources
 from caravel.protocol.run_data_messages import (
     FollowLogs,
@@ -548,6 +549,10 @@ RequestBody = (
     | SetShardAddresses
     | PutUser
     | ListUsers
+    | UpdateQuotas
+    | ReadQuotas
+    | SyncQuotas
+    | ListQuotas
     | ListUsage
     | CountHeldSlots
     | ListTaskCalls

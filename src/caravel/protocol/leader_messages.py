@@ -2,6 +2,7 @@
 
 from caravel.protocol.blob_pins import PinIdBatch
 from caravel.protocol.client_messages import Redirect
+from caravel.protocol.quotas import QuotaReport
 from caravel.protocol.shard_map import ShardVersion
 from caravel.protocol.structs import Message
 
@@ -44,5 +45,5 @@ class Acknowledgement(Message):
     has_key_fence: bool = False  # Likewise: it has fenced the buckets that move to the reporter.
 
 
-LeaderMessage = BacklogReport | AddressReport | CheckPins | ObsoletePins
+LeaderMessage = BacklogReport | QuotaReport | AddressReport | CheckPins | ObsoletePins
 LeaderReply = Acknowledgement | Redirect

@@ -16,6 +16,7 @@ from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.key_buckets import KeyRow
 from caravel.protocol.pipeline_messages import DeletePipeline
 from caravel.protocol.plan import Plan
+from caravel.protocol.quotas import UpdateQuotas
 from caravel.protocol.resources import Resources
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.structs import Message, Record
@@ -126,6 +127,7 @@ ClientOperation = (
     | DeleteRun
     | SetShardAddresses
     | PutUser
+    | UpdateQuotas
     | WithdrawRun
     | JoinParts
     | StageRun

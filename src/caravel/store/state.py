@@ -29,6 +29,7 @@ from caravel.protocol.errors import (
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.key_buckets import WITHDRAWN_USER
 from caravel.protocol.pipeline_messages import DeletePipeline
+from caravel.protocol.quotas import UpdateQuotas
 from caravel.protocol.resources import Resources, has_resources
 from caravel.protocol.run_data_messages import list_stored_imports
 from caravel.protocol.shard_map import ShardVersion
@@ -69,6 +70,7 @@ from caravel.store.history.run_history import HistoryState, RunHistory
 from caravel.store.key_ownership import KeyMove, KeyOwnership
 from caravel.store.pipelines.commands import AdvanceSchedule, PutPipeline
 from caravel.store.pipelines.table import PipelineSnapshot, PipelineTable
+from caravel.store.quota_table import QuotaTable
 from caravel.store.run_capture import RunCapture
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.deferred_tasks import AdvanceRun
@@ -110,6 +112,7 @@ class ShardSnapshot(Record):
     received_key_moves: list[KeyMove] = msgspec.field(default_factory=list)
     pipelines: PipelineSnapshot = msgspec.field(default_factory=PipelineSnapshot)
     staged_runs: dict[RunId, StagedRun] = msgspec.field(default_factory=dict)
+    quotas: UpdateQuotas | None = None
 
 
 @dataclasses.dataclass(slots=True)
@@ -165,6 +168,7 @@ class ShardState:
         self.staged_runs.discard_all_runs()
         self.staged_runs = StagedRuns(snapshot.staged_runs, self.start_call)
         self.users = {user.credential_id: user for user in snapshot.users}
+        self.quotas = QuotaTable(snapshot.quotas)
         self.shard_entries = {
             index: SetShardAddresses(index, addresses)
             for index, addresses in snapshot.shard_addresses.items()
@@ -195,6 +199,7 @@ class ShardState:
             list(self._operation_parts),
             dict(self.pool_capacities),
             pool_resources=dict(self.pool_resources),
+            quotas=self.quotas.export_content(),
             staged_runs=self.staged_runs.copy_runs(),
             pipelines=self.pipelines.create_snapshot(),
             fenced_key_moves=sorted(self.keys.fenced_moves),
@@ -401,6 +406,8 @@ class ShardState:
                 self._effects.has_deleted_run = True
             case AdvanceSchedule():
                 self.pipelines.advance_schedule(operation)
+            case UpdateQuotas():
+                self.quotas.apply_update(operation)
             case SetShardAddresses():
                 self._set_shard_addresses(operation)
             # A revocation is permanent, so a delayed repeat of the grant cannot undo it.

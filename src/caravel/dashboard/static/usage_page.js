@@ -17,6 +17,7 @@ const PERIODS = new Map([
   ["all", ["All time", Infinity]],
 ]);
 const HEADERS = ["User", "Share of slot time", "Slot time", "Wait", "Runs", "Tasks", "Stored"];
+const SUMMED_FIELDS = ["slot_s", "wait_s", "run_count", "task_count", "stored_size"];
 
 export function createUsagePage() {
   setTitle("Usage");
@@ -28,6 +29,7 @@ export function createUsagePage() {
   periodSelect.value = PERIODS.has(getParameters().period) ? getParameters().period : DEFAULT_PERIOD;
   const metrics = createElement("div", { className: "metrics" });
   const list = createElement("section", { className: "card", id: "usage" });
+  const teamList = createElement("section", { className: "card", id: "team-usage", hidden: true });
 
   function applyPeriod() {
     setParameters({ period: periodSelect.value });
@@ -45,6 +47,17 @@ export function createUsagePage() {
       Stored: formatSize(sumField(users, "stored_size")),
     }));
     showUsers();
+    showTeams();
+  }
+
+  function showTeams() {
+    const teams = [...new Set(users.map(({ team }) => team).filter(Boolean))].map((team) => {
+      const members = users.filter((usage) => usage.team === team);
+      return { team, ...Object.fromEntries(SUMMED_FIELDS.map((field) => [field, sumField(members, field)])) };
+    }).sort((left, right) => right.slot_s - left.slot_s);
+    const rows = teams.map((usage) => [usage.team, ...createTotalCells(usage, sumField(users, "slot_s"))]);
+    teamList.hidden = !teams.length;
+    updateChildren(teamList, createTable(["Team", ...HEADERS.slice(1)], rows, { keys: teams.map(({ team }) => team) }));
   }
 
   function showUsers() {
@@ -57,12 +70,16 @@ export function createUsagePage() {
   }
 
   const heading = createElement("div", { className: "row" }, createElement("h1", {}, "Usage"), userFilter, periodSelect);
-  return { elements: [heading, metrics, list], pollers: [poller] };
+  return { elements: [heading, metrics, list, teamList], pollers: [poller] };
 }
 
-function createCells({ user, slot_s, wait_s, run_count, task_count, stored_size }, totalSlotTime) {
+function createCells(usage, totalSlotTime) {
+  const link = createElement("a", { href: `#/runs?${new URLSearchParams({ search: usage.user })}` }, usage.user);
+  return [link, ...createTotalCells(usage, totalSlotTime)];
+}
+
+function createTotalCells({ slot_s, wait_s, run_count, task_count, stored_size }, totalSlotTime) {
   return [
-    createElement("a", { href: `#/runs?${new URLSearchParams({ search: user })}` }, user),
     createBar(slot_s, totalSlotTime),
     formatDuration(slot_s),
     formatDuration(wait_s),

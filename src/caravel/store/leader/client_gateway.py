@@ -14,6 +14,7 @@ from caravel.protocol.identifiers import WorkerId, get_worker_address
 from caravel.protocol.key_buckets import TakeKeys
 from caravel.protocol.pages import take_page
 from caravel.protocol.pipeline_messages import PipelineRequest, SubmitPipeline
+from caravel.protocol.quotas import ListQuotas, ReadQuotas, SyncQuotas, UpdateQuotas
 from caravel.protocol.run_data_messages import (
     FollowLogs,
     ListFailures,
@@ -38,6 +39,7 @@ from caravel.store.leader.permissions import (
 )
 from caravel.store.leader.pipeline_requests import PipelineRequests
 from caravel.store.leader.pool_reports import AutoscalerReports, list_pools
+from caravel.store.leader.quotas.service import QuotaService
 from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.usage_queries import UsageQueries
@@ -80,10 +82,12 @@ class ClientGateway:
         batcher: CommandBatcher,
         workers: WorkerGateway,
         submissions: RunSubmissions,
+        quotas: QuotaService,
         pipelines: PipelineRequests,
     ) -> None:
         self.queries = RunQueries(state, raft, workers.registry, workers.running_tasks)
         self.queries.describe_task_hold = batcher.describe_task_hold
+        self.queries.describe_quota_wait = quotas.enforcer.describe_wait
         self._usage = UsageQueries(state, raft, workers.registry, workers.running_tasks)
         self._state = state
         self._raft = raft
@@ -92,6 +96,7 @@ class ClientGateway:
         self._worker_reports = workers.reports
         self._autoscaler_reports = AutoscalerReports(state, workers.registry)
         self._submissions = submissions
+        self._quotas = quotas
         self._pipelines = pipelines
         self._running_tasks = workers.running_tasks
         self._tasks: set[asyncio.Task[None]] = set()
@@ -255,6 +260,8 @@ class ClientGateway:
             case messages.PutUser():
                 require_admin(principal, "manage users")
                 await self._batcher.execute_operation(body)
+            case UpdateQuotas() | ReadQuotas() | SyncQuotas() | ListQuotas():
+                return await self._quotas.execute_request(principal, body)
             case messages.ListUsers():
                 require_admin(principal, "list users")
                 await self._raft.confirm_read()

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 from collections.abc import Callable
+from typing import Any
 
 from caravel.protocol.client_messages import RequestBody
 from caravel.protocol.leader_messages import (
@@ -58,10 +59,10 @@ class PeerLeaders:
         if link := self._links.get(shard_index):
             link.send(message)
 
-    async def call_shard(self, shard_index: int, body: RequestBody) -> None:
+    async def call_shard(self, shard_index: int, body: RequestBody, result_type: Any = None) -> Any:
         """Send a client's request, which unlike a message is repeated until it is answered."""
         with contextlib.closing(self.connect_shard(shard_index)) as connection:
-            await connection.call(body, None, REQUEST_TIMEOUT_S)
+            return await connection.call(body, result_type, REQUEST_TIMEOUT_S)
 
     def connect_shard(self, shard_index: int) -> ShardConnection:
         """The caller closes the connection."""

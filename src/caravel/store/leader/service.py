@@ -16,6 +16,7 @@ from caravel.protocol.leader_messages import (
     LeaderMessage,
 )
 from caravel.protocol.limits import KIB
+from caravel.protocol.quotas import QuotaReport
 from caravel.protocol.shard_map import ShardMap
 from caravel.raft.node import RaftNode
 from caravel.store.commands import DiscardStagedRun
@@ -31,6 +32,7 @@ from caravel.store.leader.key_transfers import KeyTransfers
 from caravel.store.leader.output_imports import OutputCopier
 from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.pipeline_requests import PipelineRequests
+from caravel.store.leader.quotas.service import QuotaService
 from caravel.store.leader.schedule_runner import ScheduleRunner
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.upload_allowances import UploadAllowances
@@ -121,8 +123,17 @@ class LeaderService:
         pipelines = PipelineRequests(
             shard_index, state, raft, self.batcher, submissions, self.schedules
         )
+        self._quotas = QuotaService(
+            shard_index,
+            state,
+            raft,
+            self.batcher,
+            self.workers,
+            self.peers,
+            lambda: len(get_shards()),
+        )
         self.clients = ClientGateway(
-            state, raft, self.batcher, self.workers, submissions, pipelines
+            state, raft, self.batcher, self.workers, submissions, self._quotas, pipelines
         )
         self.clients.queries.is_refusing_uploads = self._disks.is_refusing_uploads
         self._check_disk_space()
@@ -130,6 +141,7 @@ class LeaderService:
 
     def handle_effects(self, effects: BatchEffects) -> None:
         self.batcher.propose_batches()
+        self._quotas.enforcer.apply_table_change()
         self.workers.handle_effects(effects)
         for request_id, outcome in effects.outcomes:
             self.batcher.set_outcome(request_id, outcome)
@@ -137,6 +149,7 @@ class LeaderService:
             self.admission.extend_run(run_id, {"task_count": task_count, "plan_size": plan_size})
         for result in effects.final_results:
             self.admission.release_run(result.info.id)
+            self._quotas.enforcer.remove_run(result.info.id)
             self.clients.queries.complete_watches(
                 result, result.info.id not in effects.archiving_run_ids
             )
@@ -152,6 +165,7 @@ class LeaderService:
         self.clients.close()
         self.schedules.close()
         self._keys.close()
+        self._quotas.close()
         self.peers.close()
 
     def _transfer_leadership(self) -> None:
@@ -179,6 +193,8 @@ class LeaderService:
     def _handle_peer_message(self, message: LeaderMessage) -> None:
         if isinstance(message, AddressReport):
             self._addresses.handle_report(message)
+        elif isinstance(message, QuotaReport):
+            self._quotas.handle_report(message)
         elif isinstance(message, BacklogReport):
             self.workers.hints.backlogs.apply_report(message)
         else:
@@ -208,6 +224,7 @@ class LeaderService:
         for command in self._allowances.list_due_releases():
             self.batcher.add_command(command)
         self._exchange_backlogs()
+        self._quotas.enforcer.handle_tick()
         self._addresses.send_due_report()
         self._pins.handle_tick()
         self.schedules.start_due_firings()

@@ -23,6 +23,7 @@ from caravel.protocol.errors import (
     IncompatibleVersionError,
     InvalidArgumentError,
     KeyMovedError,
+    PermissionDeniedError,
     RunStateError,
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
@@ -312,6 +313,9 @@ class RunSubmissions:
             return outcome
         self._in_flight[identity] = asyncio.Event()
         try:
+            quotas = self._state.quotas
+            if violation := quotas.describe_violation(header.user, header.pool, plan.templates):
+                raise PermissionDeniedError(violation)
             self._admission.admit_run(header.run_id, header.user, plan)
             operation = await prepare_operation()
             return (

@@ -69,6 +69,8 @@ class UsageQueries:
             usage = await call_in_slices(is_segmented(record), compute_run_usage, record)
             totals = usage.task_count, usage.slot_s, usage.wait_s, usage.stored_size
             rows.append(UserUsage(record.header.user, 1, *totals))
+        for row in rows:
+            row.team = self._state.quotas.teams.get(row.user)
         return merge_usage(rows)
 
     async def count_held_slots(self, query: CountHeldSlots) -> dict[str, float]:

@@ -351,7 +351,11 @@ class WorkerGateway:
                             parent = run.get_template(message.task_index)
                             select_returned_versions(graph, run, parent, self.registry)
                         excess = self.describe_excess(message.run_id, graph.plan)
-                        graph.unmet_need = graph.unmet_need or excess
+                        header = run.record.header
+                        violation = self._state.quotas.describe_violation(
+                            header.user, header.pool, graph.plan.templates
+                        )
+                        graph.unmet_need = violation or graph.unmet_need or excess
                 elif type(message) is FailAttempt:
                     self._log_budgets.limit_failure_log(message)
                     self.add_failure(message)
