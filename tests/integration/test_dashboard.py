@@ -221,6 +221,26 @@ def test_usage_page_lists_users_and_links_to_their_runs(page, dashboard_url, clu
     wait_for_text(page, "#runs", run.id)
 
 
+def test_pipelines_page_shows_next_and_last_runs(page, dashboard_url, client):
+    options = {"schedule": "0 12 29 2 *", "time_zone": "Europe/London", "shared": True}
+    client.register_pipeline("leap-day", lambda: add.bind(1, 2), **options)
+    client.register_pipeline("on-demand", lambda: add.bind(1, 2))
+    page.set_viewport_size({"width": 360, "height": 640})
+    page.goto(dashboard_url)
+    page.get_by_role("link", name="Pipelines").click()
+    wait_for_text(page, "#pipelines", "2 of 2 pipelines")
+    page.get_by_role("searchbox").fill("LEAP")
+    wait_for_text(page, "#pipelines", "1 of 2 pipelines")
+    assert page.inner_text("#pipelines [data-label=Schedule]") == "0 12 29 2 * Europe/London"
+    assert re.match("Feb 29|Mar 1", page.inner_text("#pipelines [data-label='Next run']"))
+    run = client.submit_pipeline("leap-day")
+    wait_for_text(page, "#pipelines [data-label='Last run']", "completed")
+    assert page.evaluate("document.documentElement.scrollWidth") <= 360
+    page.locator("#pipelines [data-label='Last run'] a").click()
+    wait_for_text(page, ".metrics", "leap-day v1")
+    assert run.id in page.url
+
+
 def test_unknown_run_shows_the_error(page, dashboard_url):
     page.goto(f"{dashboard_url}#/runs/mistyped")
     assert "28 hexadecimal digits" in page.get_by_role("alert").inner_text()

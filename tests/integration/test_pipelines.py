@@ -69,13 +69,16 @@ def list_pipeline_runs(client, name):
 
 
 def test_versions_and_deletion(client, name, tmp_path):
-    info = client.register_pipeline(name, build_squares, priority=3)
+    info = client.register_pipeline(name, build_squares, priority=3, speculative=True)
     assert (info.version, info.parameters) == (1, ["count", "offset"])
     run = client.submit_pipeline(name, {"count": 4})
     assert run.result() == 14
     run_info = run.get_info()
     assert (run_info.name, run_info.priority, run_info.pipeline.version) == (name, 3, 1)
     assert client.get_pipeline(name).last_run.status == "completed"
+    assert all(task.speculative for task in run.list_tasks())
+    (run := client.submit_pipeline(name, {"count": 1}, speculative=False)).wait()
+    assert not any(task.speculative for task in run.list_tasks())
 
     def build_waiting_graph():
         return square_number.bind(caravel.task(len).bind([wait_for_file.bind(tmp_path / "go")]))
@@ -268,6 +271,20 @@ def test_schedule_starts_one_run_for_each_time(client, name):
         assert client.get_run(run.id).result() == expected
     backfill = client.submit_pipeline(name, {"scheduled_time": "2027-03-01T00:00:00Z"})
     assert backfill.result() == "2027-03-01T05:30:00+05:30"
+
+
+def test_refused_firing_is_reported_and_repeated(cluster, client, name):
+    """The pool's only worker lacks the slots. After a larger one has started, the run is saved."""
+    function = caravel.task(return_time, cpus=2)
+    client.register_pipeline(name, function, schedule=EVERY_SECOND, pool=name)
+    cluster.add_worker(pool=name, slots=1)
+    wait_until(lambda: "needs cpus=2" in (client.get_pipeline(name).stall_reason or ""))
+    due_time = client.get_pipeline(name).next_run_at
+    cluster.add_worker(pool=name, slots=2)
+    wait_until(lambda: client.get_pipeline(name).next_run_at > due_time + 1)
+    info = client.register_pipeline(name, function, pool=name)
+    times = [run.pipeline.scheduled_at for run in list_pipeline_runs(client, name)]
+    assert info.stall_reason is None and due_time in times + info.missed_times
 
 
 def test_revocation_stops_a_schedule(cluster, client, name, tmp_path):

@@ -38,6 +38,11 @@ def _add_run_options(command: Callable[..., None]) -> Callable[..., None]:
             default=None,
             help="After a failure, run the unaffected tasks.",
         ),
+        click.option(
+            "--speculative/--no-speculative",
+            default=None,
+            help="Repeat stalled attempts on other machines.",
+        ),
     ):
         command = option(command)
     return command

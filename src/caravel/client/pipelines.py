@@ -34,6 +34,7 @@ class _CommonKeywords(TypedDict, total=False):
     user: str | None
     pool: str | None
     shared: bool
+    speculative: bool
 
 
 class RegistrationKeywords(_CommonKeywords, total=False):
@@ -101,6 +102,7 @@ class Registration:
             finish_branches=bool(options.finish_branches),
             pool=options.pool or DEFAULT_POOL,
             is_shared=options.shared,
+            is_speculative=options.speculative,
         )
 
     async def save_pipeline(self) -> PipelineInfo:
@@ -154,6 +156,7 @@ async def submit_pipeline(
         pool=options.pool if "pool" in values else None,
         is_shared=values.get("shared"),
         parent_run_id=running_task.run_id,
+        is_speculative=values.get("speculative"),
     )
     run_id = await send_until_admitted(router, request, Deadline(options.timeout))
     return run_id, run_id != request.run_id

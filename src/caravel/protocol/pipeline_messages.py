@@ -61,6 +61,7 @@ class PipelineDefinition(FrozenRecord, frozen=True):
     finish_branches: bool
     pool: str
     is_shared: bool
+    is_speculative: bool = False
 
 
 class RegisterPipeline(Message):
@@ -85,6 +86,7 @@ class SubmitPipeline(Message):
     pool: str | None = None
     is_shared: bool | None = None
     parent_run_id: RunId | None = None
+    is_speculative: bool | None = None
 
 
 class GetPipeline(Message):

@@ -198,6 +198,8 @@ class PipelineRequests:
                     f"pipeline={request.pipeline_name!r} is stopped: {_REVOKED_REASON}"
                 )
             definition = pipeline.definition
+            if (is_speculative := request.is_speculative) is not None:
+                definition = msgspec.structs.replace(definition, is_speculative=is_speculative)
             data = encode_arguments(definition, arguments, time.time(), is_scheduled=False)
             submission = build_submission(definition, request.run_id, data)
             submission.user, submission.parent_run_id = user, request.parent_run_id

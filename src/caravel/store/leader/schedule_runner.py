@@ -74,7 +74,7 @@ class ScheduleRunner:
         try:
             while (pipeline := self._table.find_due_pipeline(name, now)) is not None:
                 step = build_schedule_step(pipeline, now)
-                if not step.missed_count:
+                if not step.missed_times:
                     await self._submit_run(pipeline, step)
                     break
                 await self._batcher.execute_operation(step)

@@ -4,8 +4,6 @@ from caravel.protocol.pipeline_messages import PipelineDefinition
 from caravel.protocol.structs import Message
 from caravel.protocol.tasks import BlobReceipt
 
-MAX_MISSED_TIME_COUNT = 100  # A pipeline lists the latest ones, and counts all.
-
 
 class PutPipeline(Message):
     definition: PipelineDefinition
@@ -24,5 +22,4 @@ class AdvanceSchedule(Message):
     registration_id: bytes
     due_at: int
     next_run_at: int | None
-    missed_count: int = 0
     missed_times: tuple[int, ...] = ()

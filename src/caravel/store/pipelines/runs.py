@@ -43,6 +43,8 @@ def build_submission(definition: PipelineDefinition, run_id: RunId, arguments: b
         argument_offsets=pack_indices([0, len(arguments)]),
         random_seeds=os.urandom(RANDOM_SEEDS_SIZE),
     )
+    if definition.is_speculative:
+        plan.templates = [template.add_run_speculation() for template in plan.templates]
     return SubmitRun(
         run_id=run_id,
         plan=plan,

@@ -1,16 +1,15 @@
 """A leader's choice of the next scheduled time to run or to skip. It does no I/O."""
 
-import collections
 import heapq
 from collections.abc import Iterable
 
 from caravel.protocol.schedules import compute_next_time
-from caravel.store.pipelines.commands import MAX_MISSED_TIME_COUNT, AdvanceSchedule
+from caravel.store.pipelines.commands import AdvanceSchedule
 from caravel.store.pipelines.table import Pipeline, PipelineTable
 
 # A shorter delay, as by an election, is no outage: every time runs, even if later ones are due.
 OUTAGE_DURATION_S = 30
-MAX_SKIPPED_TIME_COUNT = 256  # In one command, which bounds its time on the event loop.
+MAX_SKIPPED_TIME_COUNT = 64  # In one command, which bounds its time on the event loop.
 
 
 def compute_majority_time(clock_times: Iterable[float], replica_count: int) -> float | None:
@@ -27,20 +26,19 @@ def build_schedule_step(pipeline: Pipeline, now: float) -> AdvanceSchedule:
     definition, due_at = pipeline.definition, pipeline.next_run_at
     assert due_at is not None and definition.schedule is not None
     schedule = definition.schedule, definition.time_zone
-    step = AdvanceSchedule(
-        definition.name, definition.registration_id, due_at, compute_next_time(*schedule, due_at)
-    )
+    next_time = compute_next_time(*schedule, max(due_at, pipeline.handled_until))
+    step = AdvanceSchedule(definition.name, definition.registration_id, due_at, next_time)
+    if due_at <= pipeline.handled_until:  # The table refuses its run, and advances past it.
+        return step
     # The rest of a skip that took several steps belongs to the same outage.
     is_skipping = pipeline.missed_times[-1:] == (pipeline.handled_until,)
     if not (is_skipping or now - due_at > OUTAGE_DURATION_S):
         return step
-    missed_times = collections.deque[int](maxlen=MAX_MISSED_TIME_COUNT)
-    time, next_time = due_at, step.next_run_at
-    while next_time and next_time <= now and step.missed_count < MAX_SKIPPED_TIME_COUNT:
-        missed_times.append(time)
-        step.missed_count, step.next_run_at = step.missed_count + 1, next_time
+    time = due_at
+    while next_time and next_time <= now and len(step.missed_times) < MAX_SKIPPED_TIME_COUNT:
+        step.missed_times += (time,)
+        step.next_run_at = next_time
         time, next_time = next_time, compute_next_time(*schedule, next_time)
-    step.missed_times = tuple(missed_times)
     return step
 
 

@@ -12,11 +12,12 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.pipeline_info import PipelineRun
 from caravel.protocol.pipeline_messages import DeletePipeline, PipelineDefinition
 from caravel.protocol.structs import FrozenRecord, Record
-from caravel.store.pipelines.commands import MAX_MISSED_TIME_COUNT, AdvanceSchedule, PutPipeline
+from caravel.store.pipelines.commands import AdvanceSchedule, PutPipeline
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader
 from caravel.transport.credentials import NODE_PRINCIPAL
 
+MAX_MISSED_TIME_COUNT = 100  # A pipeline lists the latest ones, and counts all.
 _MAX_EARLIER_ID_COUNT = 8
 
 
@@ -148,7 +149,7 @@ class PipelineTable:
             pipeline,
             next_run_at=command.next_run_at,
             handled_until=max(pipeline.handled_until, command.due_at, *command.missed_times),
-            missed_count=pipeline.missed_count + command.missed_count,
+            missed_count=pipeline.missed_count + len(command.missed_times),
             missed_times=(pipeline.missed_times + command.missed_times)[-MAX_MISSED_TIME_COUNT:],
         )
         # The previous version's schedule may have fired while the registration was in the log.
