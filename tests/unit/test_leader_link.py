@@ -82,6 +82,19 @@ def test_lost_leader_is_replaced_without_a_handshake(is_silent):
     uvloop.run(run_scenario())
 
 
+@pytest.mark.parametrize("has_earlier_request", [False, True])
+def test_idle_link_leaves_a_silent_leader_after_a_promotion(has_earlier_request):
+    async def run_scenario():
+        async with connect_link() as (link, old_leader, new_leader, replies):
+            link.request_reply = lambda: has_earlier_request or link.send("probe")
+            old_leader.connections[0].pause_reading()
+            new_leader.promote_standby()
+            await wait_until_async(lambda: len(replies) == 2)
+            assert replies == ["old:hello", "new:hello"]
+
+    uvloop.run(run_scenario())
+
+
 def test_promotion_by_a_deposed_leader_does_not_close_the_answering_connection():
     async def run_scenario():
         async with connect_link() as (link, leader, deposed_leader, replies):

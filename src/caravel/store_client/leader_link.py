@@ -63,6 +63,8 @@ class LeaderLink:
         self.on_fatal_error: Callable[[CaravelError], None] = lambda error: None
         # See `Connection.on_send_error`.
         self.on_send_error: Callable[[Any, FrameError], bool] = lambda message, error: False
+        # Called when another replica claims to lead. Afterwards, a message must await its reply.
+        self.request_reply: Callable[[], None] | None = None
         self.max_frame_size = MAX_FRAME_SIZE
         self._is_polled = is_polled
         self._credentials = credentials
@@ -282,9 +284,19 @@ class LeaderLink:
             )
 
     def _handle_promotion(self) -> None:
+        """An idle link would notice its leader's silence only after its owner's next request."""
+        if self._leave_silent_leader():
+            return
+        if self.request_reply is not None:
+            self.request_reply()
+            self._silent_since = self._silent_since or time.monotonic()
+        delay_s = MIN_SWITCH_SILENCE_S + MIN_BACKOFF_S
+        asyncio.get_running_loop().call_later(delay_s, self._leave_silent_leader)
+
+    def _leave_silent_leader(self) -> bool:
         # A deposed leader promotes connections too, so a leader that answers is never left.
-        if self._connection is None or self._measure_silence_s() > MIN_SWITCH_SILENCE_S:
-            self._use_promoted_standby()
+        is_silent = self._connection is None or self._measure_silence_s() > MIN_SWITCH_SILENCE_S
+        return is_silent and not self._is_closed and self._use_promoted_standby()
 
     def _use_promoted_standby(self) -> bool:
         for address, standby in self._standbys.items():

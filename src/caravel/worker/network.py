@@ -21,6 +21,7 @@ from caravel.protocol.worker_messages import (
     Heartbeat,
     PinResult,
     Register,
+    RequestHeartbeat,
     RequestPin,
     StoreToWorker,
     TaskCommand,
@@ -88,6 +89,8 @@ class WorkerNetwork:
                 min_membership_version=self._config.get_min_membership_version(shard_index),
             )
             link.on_fatal_error = self.on_fatal_error
+            request = RequestHeartbeat()
+            link.request_reply = functools.partial(self._handle_message, shard_index, request)
             self._links.append(link)
             link.start()
 
