@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import numpy
+import pandas
 import pytest
 import xarray
 from starlette.exceptions import HTTPException
@@ -50,6 +51,8 @@ def build_request(chunks=(), **headers):
             [[True], [2**64 - 1], [[]]],
         ),
         ([xarray.DataArray([[1.5]])], [[[1.5]]]),
+        (xarray.Dataset({"ndvi": ("x", [0.5])}), {"ndvi": [0.5]}),
+        (pandas.DataFrame({"area": [3]}, ["forest"]), {"area": {"forest": 3}}),
         (b"tile", "dGlsZQ=="),
     ],
 )
@@ -60,6 +63,7 @@ def test_json_form(value, expected):
 def test_items_are_selected_for_each_form():
     value = {7: [b"png", xarray.DataArray(numpy.eye(2, dtype="uint8"))]}
     assert encode_value(value, BYTES_TYPE, "7", "0") == b"png"
+    assert encode_value(pandas.DataFrame({"a": [3]}, [5]), JSON_TYPE, "a", "5") == b"3\n"
     array = numpy.load(io.BytesIO(encode_value(value, ARRAY_TYPE, "7", "1", "0")))
     numpy.testing.assert_array_equal(array, numpy.array([1, 0], "uint8"), strict=True)
 
@@ -77,6 +81,7 @@ def nest_lists(depth):
         (lambda: numpy.broadcast_to(1, 10**12), JSON_TYPE, "max_value_count"),
         (lambda: numpy.empty((10**12, 0)), JSON_TYPE, "max_value_count"),
         (lambda: nest_lists(12), JSON_TYPE, "max_value_count"),
+        (lambda: pandas.DataFrame([[1, 2]], columns=["a", "a"]), JSON_TYPE, "repeats a key"),
         (lambda: 1j, JSON_TYPE, "no JSON form"),
         (lambda: "text", BYTES_TYPE, "is a str"),
     ],

@@ -5,7 +5,7 @@ import io
 import math
 import re
 import sys
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -67,14 +67,19 @@ def encode_value(value: Any, request: ResultRequest) -> bytes | memoryview:
 
 
 def _select_item(value: Any, key: str) -> Any:
-    if isinstance(value, Mapping):  # The keys are those of the JSON form.
-        if len(matches := [name for name in value if str(name) == key]) == 1:
-            return value[matches[0]]
+    if _has_keys(value):  # The keys are those of the JSON form.
+        if len(matches := [item for name, item in value.items() if str(name) == key]) == 1:
+            return matches[0]
     elif hasattr(value, "_fields") and key in value._fields:
         return getattr(value, key)
     elif re.fullmatch("[0-9]{1,18}", key) and _has_index(value, int(key)):
         return value[int(key)]
     raise HTTPException(404, f"the result's {type(value).__name__} has no item={key!r:.80}")
+
+
+def _has_keys(value: Any) -> bool:
+    """Return whether `value` is a dict, a dataset of xarray, or a frame or series of pandas."""
+    return callable(getattr(type(value), "items", None))
 
 
 def _has_index(value: Any, index: int) -> bool:
@@ -88,7 +93,7 @@ def _is_array(value: Any) -> bool:
 
 
 def _unwrap_arrays(value: Any, budget: list[int]) -> Any:
-    """Replace xarray's arrays by their values. `budget` has the values and bytes that are left.
+    """Replace xarray's arrays and tables by their values. `budget` has the values and bytes left.
 
     A small pickle can repeat one object or one array element any number of times.
     """
@@ -105,8 +110,11 @@ def _unwrap_arrays(value: Any, budget: list[int]) -> Any:
             f"as JSON the result exceeds max_value_count={MAX_JSON_VALUE_COUNT} or the server's "
             f"--max-result-size; select a part with ?item=KEY, or send `Accept: {ARRAY_TYPE}`",
         )
-    if isinstance(value, dict):
-        return {key: _unwrap_arrays(item, budget) for key, item in value.items()}
+    if _has_keys(value) and not _is_array(value):
+        pairs = [(key, _unwrap_arrays(item, budget)) for key, item in value.items()]
+        if len(items := dict(pairs)) < len(pairs):
+            raise ValueError(f"a {type(value).__name__} repeats a key")
+        return items
     if isinstance(value, list | tuple | set | frozenset):
         return [_unwrap_arrays(item, budget) for item in value]
     return value

@@ -10,6 +10,7 @@ from caravel.protocol.client_messages import RunInfo, RunStatus
 from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_PRIORITY
 
 _Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
+_Pool = Annotated[str, Meta(pattern=r"^\w[\w.-]{0,99}$")]
 _Priority = Annotated[int, Meta(ge=-MAX_PRIORITY, le=MAX_PRIORITY)]
 
 
@@ -19,7 +20,7 @@ class Submission(msgspec.Struct, forbid_unknown_fields=True):
     arguments: dict[str, Any] = {}
     name: _Name | None = None
     priority: _Priority | None = None
-    pool: _Name | None = None
+    pool: _Pool | None = None
     shared: bool | None = None
     finish_branches: bool | None = None
 
