@@ -178,3 +178,11 @@ def test_team_shares_one_quota_and_one_row_of_usage(cluster, admin, shell, tmp_p
     assert (row["run_count"], row["task_count"]) == (2, 4)
     shell.run(f"quota delete maps {option}")
     assert "maps" not in [quota["name"] for quota in shell.run_json(f"quota {option}")]
+
+
+def test_autoscaler_gets_no_demand_beyond_a_quota(admin, user, tmp_path):
+    admin.set_quota(user, max_slots=3)
+    run = submit_blocked_run(admin, tmp_path, "a", 30, user=user)
+    assert 0 < admin.list_pools()[0].required_worker_count <= 1
+    release_tasks(tmp_path, "a", 30)
+    run.result(TIMEOUT_S)

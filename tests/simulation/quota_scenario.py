@@ -3,14 +3,16 @@
 import collections
 import math
 import random
+import sys
 from unittest.mock import patch
 
 from caravel.protocol.quotas import Quota, UpdateQuotas
 from caravel.store.leader.quotas.claims import ClaimExchange
 from caravel.store.leader.quotas.enforcer import QuotaEnforcer
+from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.tasks import BATCHED, QUEUE_STATES, SLOT_STATES
 from tests.simulation.pool_scenario import simulate_pools
 from tests.simulation.recovery_bounds import RecoveryBounds
-from tests.simulation.runner import SimulatedRunner
 from tests.simulation.store import StoreApplication
 from tests.simulation.system_scenario import FAULT_DURATION_S, simulate_system
 
@@ -56,21 +58,20 @@ class QuotaChanges:
         if (update := application.state.quotas.compute_difference(content)) != UpdateQuotas():
             application.execute_operation(update, lambda outcome: None)
 
-    def check_start(self, runner, spec):
-        """A worker keeps within its grant, whatever its leader's view is."""
-        state = runner._worker.scheduler.state
-        if (run := state.runs[spec.run_id]).max_slots:
-            tasks = [task for task in state.slot_holders if task.run is run]
-            count = sum(min(task.spec.template.cpu_count, run.max_slots) for task in tasks)
-            assert count <= run.granted_slot_count or spec.must_claim_start or spec.is_isolated
+    def check_start(self, state, started_task):
+        """A task leaves the queue only within its worker's grant."""
+        if (run := started_task.run).max_slots:
+            tasks = [x for x in (*state.slot_holders, *state.suspended_tasks) if x.run is run]
+            counts = [min(x.spec.template.cpu_count, run.max_slots) for x in (*tasks, started_task)]
+            assert sum(counts) <= run.granted_slot_count, "a start exceeds the grant"
             self.counters["starts within a grant"] += 1
 
 
 def simulate_quotas(seed):
     changes = QuotaChanges(seed)
-    handle_leadership, execute_task = (
+    handle_leadership, set_task_state = (
         StoreApplication.handle_leadership,
-        SimulatedRunner.execute_task,
+        WorkerState.set_task_state,
     )
     compute_work_s = RecoveryBounds._compute_work_s
 
@@ -83,13 +84,15 @@ def simulate_quotas(seed):
         slot_count = sum(x.scheduler.state.slot_count for x in bounds._system.list_live_workers())
         return compute_work_s(bounds, tasks) * max(slot_count / (changes.max_slots or math.inf), 1)
 
-    def execute_checked_task(runner, spec):
-        changes.check_start(runner, spec)
-        execute_task(runner, spec)
+    def set_checked_state(state, task, task_state, *arguments):
+        is_batch_start = task.state is BATCHED and sys._getframe(1).f_code.co_name == "start_batch"
+        if task_state in SLOT_STATES and (task.state in QUEUE_STATES or is_batch_start):
+            changes.check_start(state, task)
+        set_task_state(state, task, task_state, *arguments)
 
     with (
         patch.object(StoreApplication, "handle_leadership", start_leader),
-        patch.object(SimulatedRunner, "execute_task", execute_checked_task),
+        patch.object(WorkerState, "set_task_state", set_checked_state),
         patch.object(RecoveryBounds, "_compute_work_s", compute_limited_work_s),
     ):
         if seed % 3:

@@ -28,7 +28,7 @@ from caravel.store.health import find_health_problem
 from caravel.store.leader.admission import describe_full_disk
 from caravel.store.leader.client_gateway import send_error, send_reply
 from caravel.store.leader.permissions import require_node
-from caravel.store.leader.pool_reports import build_pool_metrics, list_pools
+from caravel.store.leader.pool_reports import build_pool_metrics
 from caravel.store.pipelines.metrics import collect_run_metrics
 from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
@@ -258,7 +258,7 @@ class ReplicaEndpoints:
         }
         labelled_values = []
         if leader:
-            pools = list_pools(self._replica.state, leader.workers.registry)
+            pools = leader.clients.pools.list_pools()
             labelled_values = build_pool_metrics(pools) + await self._collect_usage_values()
             labelled_values += await collect_run_metrics(
                 status.shard_index, self._replica.state.pipelines, leader.schedules.get_time()

@@ -38,7 +38,7 @@ from caravel.store.leader.permissions import (
     require_owner,
 )
 from caravel.store.leader.pipeline_requests import PipelineRequests
-from caravel.store.leader.pool_reports import AutoscalerReports, list_pools
+from caravel.store.leader.pool_reports import AutoscalerReports
 from caravel.store.leader.quotas.service import QuotaService
 from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.submissions import RunSubmissions
@@ -94,7 +94,8 @@ class ClientGateway:
         self._batcher = batcher
         self._registry = workers.registry
         self._worker_reports = workers.reports
-        self._autoscaler_reports = AutoscalerReports(state, workers.registry)
+        self.pools = AutoscalerReports(state, workers.registry)
+        self.pools.count_peer_claims = quotas.count_peer_claims
         self._submissions = submissions
         self._quotas = quotas
         self._pipelines = pipelines
@@ -232,11 +233,11 @@ class ClientGateway:
                 return [redact_worker(principal, x) for x in self._worker_reports.list_workers()]
             case messages.ListPools():
                 await self._raft.confirm_read()
-                return list_pools(self._state, self._registry)
+                return self.pools.list_pools()
             case messages.ReportPool():
                 require_admin(principal, "scale a pool")
                 await self._raft.confirm_read()
-                return self._autoscaler_reports.build_report(body)
+                return self.pools.build_report(body)
             case messages.ListWorkerDisconnects():
                 return list(self._worker_reports.disconnects)
             case messages.DrainWorker(worker):

@@ -2,10 +2,13 @@
 
 A task that `max_concurrency` holds has no assignment, so it is not counted. Neither is one that
 waits for a retry delay or a restore, that workers have declined, or that fits no worker.
+Of a user's or a team's tasks, only as many count as their quota leaves to this shard.
 """
 
+import math
 import statistics
 from collections import Counter, defaultdict
+from collections.abc import Callable
 
 from caravel.protocol.resources import Need
 from caravel.store.leader.need_checks import Capacity
@@ -16,11 +19,22 @@ from caravel.store.state import ShardState
 SAMPLED_WORKER_COUNT = 32  # For the mean size of a pool's workers.
 
 
-def compute_required_workers(state: ShardState, registry: WorkerRegistry) -> dict[str, float]:
+def compute_required_workers(
+    state: ShardState, registry: WorkerRegistry, count_peer_claims: Callable[[str], int]
+) -> dict[str, float]:
     """Return by pool the workers that would run all of this shard's runnable tasks at once."""
     task_counts = Counter[tuple[Need, WorkerGroup | None]]()
+    quotas, free_counts = state.quotas, dict[str, int]()
     for run in state.table.runs.values():
+        limits = quotas.find_slot_limits(user := run.record.header.user)
         for need, task_count in count_runnable_tasks(run).items():
+            if quotas.find_excluding_quota(user, need.pool):
+                continue
+            for name, max_slots in limits.items():
+                free_count = free_counts.setdefault(name, max_slots - count_peer_claims(name))
+                task_count = min(task_count, max(math.ceil(free_count / need.cpu_count), 0))
+            for name in limits:
+                free_counts[name] -= task_count * need.cpu_count
             has_workers = any(item.sessions for item in registry.groups.get(need.pool, {}).values())
             group = registry.find_capable_group(need, run.record.plan) if has_workers else None
             task_counts[need, group] += task_count

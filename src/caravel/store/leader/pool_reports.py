@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
 
 from caravel.protocol.client_messages import PoolInfo, PoolReport, PoolWorker, ReportPool
 from caravel.store.leader.pool_demand import compute_required_workers
@@ -12,7 +13,9 @@ from caravel.store.state import ShardState
 AUTOSCALER_LEASE_DURATION_S = 5.0
 
 
-def list_pools(state: ShardState, registry: WorkerRegistry) -> list[PoolInfo]:
+def list_pools(
+    state: ShardState, registry: WorkerRegistry, count_peer_claims: Callable[[str], int]
+) -> list[PoolInfo]:
     """A pool stays listed after its last worker has left."""
     task_counts = Counter(dict.fromkeys(state.pool_capacities, 0))
     owned_counts = Counter[str | None]()  # By worker.
@@ -35,7 +38,7 @@ def list_pools(state: ShardState, registry: WorkerRegistry) -> list[PoolInfo]:
             pool.slot_count += registration.slot_count
             for name, count in registration.resources:
                 pool.resources[name] = pool.resources.get(name, 0) + count
-    required_counts = compute_required_workers(state, registry)
+    required_counts = compute_required_workers(state, registry, count_peer_claims)
     for name in {*pools, *task_counts}:
         pool = pools[name]
         pool.required_worker_count = required_counts.get(name, 0.0)
@@ -48,10 +51,14 @@ class AutoscalerReports:
     """The leases are outside the log: two active autoscalers only start surplus workers."""
 
     def __init__(self, state: ShardState, registry: WorkerRegistry) -> None:
+        self.count_peer_claims: Callable[[str], int] = lambda name: 0  # By the name of a quota.
         self._state = state
         self._registry = registry
         self._start_time = time.monotonic()
         self._leases: dict[str, tuple[str, float]] = {}  # (autoscaler_id, expiry_time) by pool.
+
+    def list_pools(self) -> list[PoolInfo]:
+        return list_pools(self._state, self._registry, self.count_peer_claims)
 
     def build_report(self, request: ReportPool) -> PoolReport:
         now, pool = time.monotonic(), request.pool
@@ -70,7 +77,7 @@ class AutoscalerReports:
             for key, item in self._registry.sessions.items()
             if item.registration.pool == pool
         ]
-        rows = (row for row in list_pools(self._state, self._registry) if row.name == pool)
+        rows = (row for row in self.list_pools() if row.name == pool)
         return PoolReport(next(rows, PoolInfo(pool)), workers, has_lease, now - self._start_time)
 
 

@@ -119,6 +119,8 @@ class WorkerState:
             self.queue.detach_run(run)
             run.is_suspended = is_suspended
             self.queue.attach_run(run)
+            if run.max_slots:  # A suspended run requests no slots for tasks with resources.
+                self.changed_quota_runs[run] = None
 
     def remove_run(self, run: LocalRun) -> None:
         for task in list(run.tasks.values()):

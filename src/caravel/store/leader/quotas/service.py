@@ -45,6 +45,7 @@ class QuotaService:
     ) -> None:
         claims = ClaimExchange(shard_index, count_shards, peers.send_message)
         self.enforcer = QuotaEnforcer(state, workers, claims, self._call_later)
+        self.count_peer_claims = claims.count_peer_claims
         self._is_source = shard_index == QUOTA_SHARD_INDEX
         self._state = state
         self._raft = raft
