@@ -27,17 +27,18 @@ PLAN = build_plan()
 class KeyHistory(FakeHistory):
     def __init__(self):
         super().__init__()
-        self.keys = {}
+        self.keys, self._change_indices = {}, {}
 
     def add_key(self, change_index, user, key, run_id, fingerprint):
         assert (user, key) not in self.keys
-        self.keys[user, key] = run_id, fingerprint
+        self.keys[user, key], self._change_indices[user, key] = (run_id, fingerprint), change_index
 
     def get_keyed_run(self, change_index, user, key):
         return self.keys.get((user, key))
 
-    async def list_keys(self, after, limit):
-        return [(*key, *self.keys[key]) for key in sorted(self.keys) if key > after][:limit]
+    async def list_keys(self, after, after_index, limit):
+        keys = [x for x, index in self._change_indices.items() if x > after and index > after_index]
+        return [(*key, *self.keys[key]) for key in sorted(keys)[:limit]]
 
 
 class Shard:

@@ -22,15 +22,18 @@ KeyRow = tuple[str, str, RunId, bytes]  # The user, the key, and its run's ID an
 
 
 class TakeKeys(Message):
-    """Fences the buckets whose next owner is `target_index`, and returns a `KeyPage` of them."""
+    """Returns a `KeyPage` of the buckets whose next owner is `target_index`."""
 
     target_index: int
     after: tuple[str, str] = ("", "")  # A user and a key.
+    # If set, the source fences those buckets, and lists only the keys of later changes.
+    copied_change_index: int | None = None
 
 
 class KeyPage(Record):
     rows: list[KeyRow]
     next_after: tuple[str, str] | None  # None on the last page.
+    change_index: int  # This page and the later ones have every key up to it.
 
 
 def list_key_owners(user: str, key: str) -> tuple[int, ...]:

@@ -11,7 +11,7 @@ KeyMove = tuple[int, int]
 
 
 class KeyOwnership:
-    """A source logs its fence before the target reads a key, so a bucket never has two owners."""
+    """A source logs its fence before the target reads the last keys, so no key has two owners."""
 
     def __init__(self, fenced_moves: Iterable[KeyMove], received_moves: Iterable[KeyMove]) -> None:
         self.fenced_moves = set(fenced_moves)

@@ -425,12 +425,14 @@ def read_keyed_run(
     return rows[0] if rows else None
 
 
-def read_keys(connection: sqlite3.Connection, after: tuple[str, str], limit: int) -> list[KeyRow]:
+def read_keys(
+    connection: sqlite3.Connection, after: tuple[str, str], after_index: int, limit: int
+) -> list[KeyRow]:
     statement = (
         "SELECT user, key, run_id, fingerprint FROM idempotency_keys {idempotency_keys} "
-        "WHERE (user, key) > (?1, ?2) ORDER BY user, key LIMIT ?3"
+        "WHERE (user, key) > (?1, ?2) AND change_index > ?3 ORDER BY user, key LIMIT ?4"
     )
-    return select_mirrored(connection, statement, (*after, limit))
+    return select_mirrored(connection, statement, (*after, after_index, limit))
 
 
 def read_detail(

@@ -392,12 +392,12 @@ class RunHistory:
         with self._abort_on_corruption():
             return database.read_keyed_run(self._loop_connection, user, key, change_index)
 
-    async def list_keys(self, after: tuple[str, str], limit: int) -> list[KeyRow]:
-        """Return the idempotency keys that follow the user and the key `after`, in order."""
+    async def list_keys(self, after: tuple[str, str], after_index: int, limit: int) -> list[KeyRow]:
+        """Return the keys of changes after `after_index`, sorted, from the row after `after`."""
         await self.sync_before_read()
         with self._abort_on_corruption():
             return await asyncio.get_running_loop().run_in_executor(
-                self._reader, database.read_keys, self._read_connection, after, limit
+                self._reader, database.read_keys, self._read_connection, after, after_index, limit
             )
 
     async def read_detail(self, run_id: RunId, column: DetailColumn) -> bytes | None:

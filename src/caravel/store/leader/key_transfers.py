@@ -56,13 +56,15 @@ class KeyTransfers:
 
     async def give_keys(self, request: TakeKeys) -> KeyPage:
         move = self._shard_index, request.target_index
-        if not self.has_fence(request.target_index):
-            await self._wait_for_own_keys()
+        await self._wait_for_own_keys()
+        if request.copied_change_index is not None and not self.has_fence(request.target_index):
             await self._batcher.execute_operation(FenceKeys(*move))
-        rows = await self._state.history.list_keys(request.after, SCANNED_KEY_COUNT)
+        change_index, after_index = self._state.change_index, request.copied_change_index or 0
+        rows = await self._state.history.list_keys(request.after, after_index, SCANNED_KEY_COUNT)
         return KeyPage(
             [row for row in rows if move in pairwise(list_key_owners(*row[:2]))],
             rows[-1][:2] if len(rows) == SCANNED_KEY_COUNT else None,
+            change_index,
         )
 
     async def reserve_key(self, request: ReserveKey) -> None:
@@ -102,16 +104,26 @@ class KeyTransfers:
         raise ClusterUnavailableError(f"shard={self._shard_index} is still taking its own keys")
 
     async def _take_keys(self, source_index: int) -> None:
-        after: tuple[str, str] | None = "", ""
+        """Most keys are copied before the fence, so that submissions wait only for the rest."""
+
+        async def copy_keys(copied_change_index: int | None) -> int:
+            """Return the source's change index at the start."""
+            request = TakeKeys(self._shard_index, copied_change_index=copied_change_index)
+            change_indices = []
+            while True:
+                page: KeyPage = await connection.call(request, KeyPage, REQUEST_TIMEOUT_S)
+                change_indices.append(page.change_index)
+                is_last = page.next_after is None and copied_change_index is not None
+                if page.rows or is_last:
+                    command = AddKeys(source_index, self._shard_index, page.rows, is_last)
+                    await self._batcher.execute_operation(command)
+                if page.next_after is None:
+                    return min(change_indices)
+                request.after = page.next_after
+
         try:
             with contextlib.closing(self._peers.connect_shard(source_index)) as connection:
-                while after is not None:
-                    request = TakeKeys(self._shard_index, after)
-                    page: KeyPage = await connection.call(request, KeyPage, REQUEST_TIMEOUT_S)
-                    if (after := page.next_after) is None or page.rows:
-                        await self._batcher.execute_operation(
-                            AddKeys(source_index, self._shard_index, page.rows, after is None)
-                        )
+                await copy_keys(await copy_keys(None))
         except CaravelError as error:  # The source's next acknowledgement starts it again.
             logger.info("cannot take the idempotency keys of shard=%d: %s", source_index, error)
         finally:
