@@ -16,6 +16,7 @@ from tests.simulation.pool_scenario import simulate_pools
 from tests.simulation.raft_scenario import simulate_raft
 from tests.simulation.speculation_scenario import simulate_speculation
 from tests.simulation.stripe_scenario import simulate_stripes
+from tests.simulation.suspension_scenario import simulate_suspensions
 from tests.simulation.system_scenario import simulate_system
 
 SCENARIOS = {
@@ -28,6 +29,7 @@ SCENARIOS = {
     "pools": simulate_pools,
     "speculation": simulate_speculation,
     "stripes": simulate_stripes,
+    "suspensions": simulate_suspensions,
     "failures": simulate_allowed_failures,
 }
 ALL_SCENARIOS = SCENARIOS | {"lowered": simulate_lowered_limits}  # It has tests of its own.
