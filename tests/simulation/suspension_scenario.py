@@ -14,7 +14,7 @@ from caravel.worker.scheduling import suspension_policy, suspensions
 from caravel.worker.scheduling.tasks import SUSPENDED
 from tests.simulation import system_scenario, worker
 from tests.simulation.runner import SimulatedRunner
-from tests.simulation.system_scenario import simulate_system
+from tests.simulation.system_scenario import Client, simulate_system
 from tests.simulation.workload import Workload
 
 STOP_DELAY_S = 0.002
@@ -121,6 +121,9 @@ class CompetingWorkload(Workload):
     def __init__(self, generator):
         super().__init__(generator, user=generator.choice("ab"))
         self.header.priority = generator.choice([0, 0, 1])
+        if generator.random() < 0.5:
+            for task in self.tasks:
+                task.duration_s = generator.uniform(0.2, 2)
 
     def _build_template(self, task, blob_id):
         template = super()._build_template(task, blob_id)
@@ -145,6 +148,7 @@ def simulate_suspensions(seed):
     with (
         accept_suspensions(generator.choice([0, 0.3])),
         patch.object(system_scenario, "Workload", CompetingWorkload),
+        patch.object(system_scenario, "Client", lambda system: [Client(system), Client(system)]),
         patch.object(suspension_rules, "MIN_URGENCY_LEAD", generator.choice([0.01, 0.8])),
         patch.multiple(suspensions, MAX_SUSPENSION_S=max_suspension_s, CREDIT_MARGIN_S=margin_s),
         patch.multiple(

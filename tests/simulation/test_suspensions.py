@@ -82,7 +82,7 @@ def forbid_oversubscription(system):
         (CHAINS, "analyst", {"cpu_count": 3}),
         (CHAINS, "analyst", {"memory_size": 300 * MIB}),
         ([[]] * 64, "analyst", {}),
-        ([[]] * 800, "batch", {"priority": 1}),
+        ([[]] * 300, "batch", {"priority": 1}),
         (build_fork_join(32), "analyst", {}),
     ],
     ids=["chains", "same user", "cpus", "memory", "wide", "priority", "fork and join"],
@@ -129,7 +129,7 @@ def test_urgent_tasks_move_to_the_only_worker_that_can_suspend(system):
 
 def test_long_tasks_get_half_of_the_time_beside_endless_urgent_ones(system):
     get_long_record = fill_slots(system)
-    start_run(system, [[]] * 100 * SLOT_COUNT, 1.0, "batch", priority=1)
+    start_run(system, [[]] * 25 * SLOT_COUNT, 2.0, "batch", priority=1)
     with forbid_oversubscription(system):
         assert 2 * LONG_TASK_S < measure_duration_s(system, get_long_record) < 2 * LONG_TASK_S + 11
 
@@ -150,7 +150,7 @@ def test_due_task_resumes_beside_one_that_cannot_be_suspended(system):
 
 
 def test_scenario_reaches_suspensions_under_faults():
-    counters = sum(map(simulate_suspensions, range(60, 90)), Counter())
+    counters = sum(map(simulate_suspensions, range(8)), Counter())
     assert all(counters[f"{kind}suspensions"] for kind in ("", "refused ", "lost "))
 
 

@@ -21,6 +21,7 @@ from caravel.worker.scheduling.loads import LoadReporter
 from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.suspension_policy import measure_executed_s
 from caravel.worker.scheduling.tasks import LocalRun
 
 HEARTBEAT_INTERVAL_S = 0.7
@@ -204,9 +205,10 @@ class HeartbeatExchange:
             deferred_run_ids=[run.run_id for run in runs if run in state.deferred_tasks],
             running_times=[
                 (task.run.run_id, task.estimate.template_index, elapsed_s)
-                for task in state.slot_holders
+                for task in (*state.slot_holders, *state.suspended_tasks)
                 if task.run.shard_index == shard_index
-                and (elapsed_s := shard.last_sent_at - task.started_at) > HEARTBEAT_INTERVAL_S
+                and (elapsed_s := measure_executed_s(task, shard.last_sent_at))
+                > HEARTBEAT_INTERVAL_S
             ],
             held_outputs=self._list_held_outputs(runs, is_complete),
             installing_run_ids=[

@@ -58,7 +58,7 @@ class TaskMover:
             backlog = Backlog(-math.inf, slot_count - 1, (slot_count - 1) * task_s)
             queued_backlogs.append(backlog)
             if run.shard_index == shard_index:
-                request = build_request(run.queued_tasks[-1], now)
+                request = build_request(run.queued_tasks[-1])
                 own_load = replace(project_suspensions(load, request), backlogs=queued_backlogs)
                 wait_s = estimate_slot_times(own_load, run.urgency_key, is_owner=True)[0]
             if run.shard_index == shard_index and (wait_s or load.is_slow):
@@ -83,7 +83,7 @@ class TaskMover:
         is_slow = bool(self._state.speed.slow_resources)
         for run in list(itertools.islice(self._state.queue.iterate_runs(), MAX_SCANNED_RUN_COUNT)):
             if run.shard_index == shard_index:
-                request = build_request(run.queued_tasks[-1], self._host.get_time())
+                request = build_request(run.queued_tasks[-1])
                 peer_loads = [project_suspensions(load, request) for load in loads]
                 peer_loads = [
                     x for x in peer_loads if is_slow or x.has_no_urgent_backlog(run.urgency_key)
@@ -109,7 +109,7 @@ class TaskMover:
         if not loads:
             return
         now, move_s = self._host.get_time(), self._placer.build_cost_model(run).move_s
-        request = build_request(run.queued_tasks[-1], now)
+        request = build_request(run.queued_tasks[-1])
         load = project_suspensions(measure_load(self._state, now), request)
         last_tasks = itertools.islice(reversed(run.queued_tasks), load.slot_count)
         overdue_s = _measure_overdue_s(last_tasks, now)

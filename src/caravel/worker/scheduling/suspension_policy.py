@@ -23,10 +23,7 @@ def build_rank(run: LocalRun) -> RunRank:
     return RunRank(run.user, run.priority, run.urgency_key, run.own_urgency_key)
 
 
-def build_request(task: LocalTask, now: float) -> SuspensionRequest:
-    """Describe a task that waits for slots, because it is queued or suspended."""
-    if task.state is SUSPENDED:
-        return SuspensionRequest(build_rank(task.run), estimate_remaining_s(task, now), 0)
+def build_request(task: LocalTask) -> SuspensionRequest:
     duration_s = math.inf if task.spec.is_isolated else task.estimate.duration_s
     return SuspensionRequest(build_rank(task.run), duration_s, task.spec.template.memory_size)
 
@@ -114,8 +111,5 @@ def must_return_slots(holder: LocalTask, task: LocalTask, now: float) -> bool:
         not holder.suspended_s
         and holder.started_at >= task.suspended_at
         and now - holder.started_at > max(MIN_REMAINING_S, OVERRUN_FACTOR * holder.expected_s)
-        and (
-            now >= task.resume_due_at
-            or compute_urgency_lead(build_rank(task.run), build_rank(holder.run)) >= 0
-        )
+        and compute_urgency_lead(build_rank(task.run), build_rank(holder.run)) >= 0
     )

@@ -76,8 +76,7 @@ class Suspender:
 
     def _count_owed_slots(self, task: LocalTask) -> int:
         """Return the slots that suspended tasks get before the queued `task` gets any."""
-        now = self._host.get_time()
-        request = build_request(task, now)
+        now, request = self._host.get_time(), build_request(task)
         return _count_cpus(
             [
                 other
@@ -136,7 +135,7 @@ class Suspender:
         spare_size = state.unreserved_memory_size
         for queue in queues:
             for task in queue:
-                request, owed_count = build_request(task, now), self._count_owed_slots(task)
+                request, owed_count = build_request(task), self._count_owed_slots(task)
                 usable_tasks = [x for x in candidates if self._may_suspend(request, x, now)]
                 suspended_count = _count_cpus(state.suspended_tasks)
                 may_borrow = owed_count < suspended_count
@@ -190,17 +189,16 @@ class Suspender:
 
     def _reclaim_slots(self, task: LocalTask, now: float) -> bool:
         """Stop running tasks for the suspended `task`, or return False if too few qualify."""
-        state, request = self._state, build_request(task, now)
+        state = self._state
         credits_s = {
             holder: MAX_SUSPENSION_S
             for holder in state.slot_holders
             if must_return_slots(holder, task, now) and is_suspendable(holder, now)
         }
-        for holder in self._sort_candidates(list_long_tasks(state, now), now):
-            credit_s = compute_credit_s(holder, now)
-            is_forced = now >= task.resume_due_at and credit_s > CREDIT_MARGIN_S
-            if is_forced or self._may_suspend(request, holder, now):
-                credits_s.setdefault(holder, credit_s)
+        if now >= task.resume_due_at:
+            for holder in self._sort_candidates(list_long_tasks(state, now), now):
+                if (credit_s := compute_credit_s(holder, now)) > CREDIT_MARGIN_S:
+                    credits_s.setdefault(holder, credit_s)
         if victims := _select_tasks(list(credits_s), task.cpu_count - state.free_slot_count):
             self._claimant = task
             for victim in victims:
