@@ -138,8 +138,10 @@ def test_tasks_that_turn_out_long_return_their_slots(system):
     get_first_record = fill_slots(system)
     get_second_record = start_run(system, [[]] * SLOT_COUNT, LONG_TASK_S, "analyst")
     with forbid_oversubscription(system):
+        system.clock.run_for(8)
+        assert measure_duration_s(system, start_run(system, CHAINS, 0.1, "third")) < 1
         assert measure_duration_s(system, get_first_record) < LONG_TASK_S + 4
-        assert measure_duration_s(system, get_second_record) < 2 * LONG_TASK_S
+        assert measure_duration_s(system, get_second_record) < 2 * LONG_TASK_S + 1
     assert system.counters["suspensions"]
 
 

@@ -30,6 +30,7 @@ from caravel.worker.scheduling.tasks import (
 )
 
 MAX_SCANNED_RUN_COUNT = 8
+MAX_SUSPENDED_SLOT_FACTOR = 2  # Displaced tasks may have as many slots as the worker.
 # After the runner has refused to suspend a task, it is asked again with exponential backoff.
 MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 16.0
@@ -74,16 +75,17 @@ class Suspender:
         owed_count = self._count_owed_slots(task) if self._state.suspended_tasks else 0
         return task.cpu_count + owed_count <= self._state.free_slot_count
 
-    def _count_owed_slots(self, task: LocalTask) -> int:
+    def _count_owed_slots(self, task: LocalTask, is_suspending: bool = False) -> int:
         """Return the slots that suspended tasks get before the queued `task` gets any."""
         now, request = self._host.get_time(), build_request(task)
-        return _count_cpus(
-            [
-                other
-                for other in self._state.suspended_tasks
-                if other is self._claimant or not self._may_suspend(request, other, now)
-            ]
-        )
+        tasks = self._state.suspended_tasks
+        owed_tasks = [
+            x for x in tasks if x is self._claimant or not self._may_suspend(request, x, now)
+        ]
+        if is_suspending or len(owed_tasks) < len(tasks):
+            # The slots that `task` has by a suspension would otherwise not be free at all.
+            owed_tasks = [x for x in owed_tasks if not x.is_displaced or x is self._claimant]
+        return _count_cpus(owed_tasks)
 
     def reassign_slots(self, blocked_task: LocalTask | None) -> None:
         """Call this once no queued task can take a free slot. `blocked_task` has `resources`."""
@@ -135,18 +137,18 @@ class Suspender:
         spare_size = state.unreserved_memory_size
         for queue in queues:
             for task in queue:
-                request, owed_count = build_request(task), self._count_owed_slots(task)
+                request = build_request(task)
                 usable_tasks = [x for x in candidates if self._may_suspend(request, x, now)]
                 suspended_count = _count_cpus(state.suspended_tasks)
-                may_borrow = owed_count < suspended_count
+                may_borrow = self._count_owed_slots(task) < suspended_count
+                owed_count = self._count_owed_slots(task, is_suspending=True)
                 victims = _select_tasks(usable_tasks, task.cpu_count + owed_count - spare_count)
                 if (
                     victims is None
                     or request.memory_size > spare_size
                     or not (usable_tasks or may_borrow)
-                    # The processes of all tasks take at most twice the memory of full slots.
                     or suspended_count + _count_cpus([*state.stopping_tasks, *victims])
-                    > state.slot_count
+                    > MAX_SUSPENDED_SLOT_FACTOR * state.slot_count
                 ):
                     break
                 if not (self._quotas.can_start(task) and self._admit_task(task)):
@@ -157,7 +159,7 @@ class Suspender:
                 if task.state is not RUNNABLE:
                     continue
                 for victim in victims:
-                    self._stop_task(victim, compute_credit_s(victim, now))
+                    self._stop_task(victim, is_displaced=False)
                 if may_borrow and task.cpu_count + owed_count <= state.free_slot_count:
                     self._start_task(task)
 
@@ -176,7 +178,8 @@ class Suspender:
         if not state.stopping_tasks:
             self._claimant = None
         for task in sorted(
-            state.suspended_tasks, key=lambda x: (x is not claimant, x.resume_due_at)
+            state.suspended_tasks,
+            key=lambda x: (x is not claimant, x.is_displaced, x.resume_due_at),
         ):
             is_due, fits = now >= task.resume_due_at, task.cpu_count <= state.free_slot_count
             # A task with several `cpus` needs the free slots until its other victims have stopped.
@@ -190,23 +193,27 @@ class Suspender:
     def _reclaim_slots(self, task: LocalTask, now: float) -> bool:
         """Stop running tasks for the suspended `task`, or return False if too few qualify."""
         state = self._state
-        credits_s = {
-            holder: MAX_SUSPENSION_S
+        candidates = borrowers = [
+            holder
             for holder in state.slot_holders
             if must_return_slots(holder, task, now) and is_suspendable(holder, now)
-        }
+        ]
         if now >= task.resume_due_at:
-            for holder in self._sort_candidates(list_long_tasks(state, now), now):
-                if (credit_s := compute_credit_s(holder, now)) > CREDIT_MARGIN_S:
-                    credits_s.setdefault(holder, credit_s)
-        if victims := _select_tasks(list(credits_s), task.cpu_count - state.free_slot_count):
+            candidates = borrowers + [
+                holder
+                for holder in self._sort_candidates(list_long_tasks(state, now), now)
+                if holder not in borrowers and compute_credit_s(holder, now) > CREDIT_MARGIN_S
+            ]
+        if victims := _select_tasks(candidates, task.cpu_count - state.free_slot_count):
             self._claimant = task
             for victim in victims:
-                self._stop_task(victim, credits_s[victim])
+                self._stop_task(victim, is_displaced=victim in borrowers)
         return bool(victims)
 
-    def _stop_task(self, task: LocalTask, credit_s: float) -> None:
-        self._state.stopping_tasks[task] = credit_s
+    def _stop_task(self, task: LocalTask, is_displaced: bool) -> None:
+        credit_s = compute_credit_s(task, self._host.get_time())
+        self._state.stopping_tasks[task] = MAX_SUSPENSION_S if is_displaced else credit_s
+        task.is_displaced = is_displaced
         self._runner.suspend_task(task.spec)
 
     def _mark_running(self, task: LocalTask, now: float) -> None:

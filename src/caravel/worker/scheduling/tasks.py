@@ -162,6 +162,7 @@ class LocalTask(msgspec.Struct, eq=False):
     resume_due_at: float = 0.0
     suspendable_at: float = 0.0  # After a refusal of the runner: its time plus `retry_delay_s`.
     retry_delay_s: float = 0.0
+    is_displaced: bool = False  # See `must_return_slots`. It applies to its last suspension.
 
     def update_input_locations(self) -> None:
         inputs = self.spec.inputs
