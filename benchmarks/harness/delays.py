@@ -16,7 +16,7 @@ STAGE_QUANTILES = 0.5, 0.9, 1.0
 PATH_PART_NAMES = [
     *("execute", "slow_function", "queue", "queue_at_fan_outs", "queue_at_reductions"),
     *("fetch", "fetch_at_fan_outs", "fetch_at_reductions", "load", "save", "commit", "recovery"),
-    *("executor", "client"),
+    *("executor", "suspended", "client"),
 ]
 CAUSE_NAMES = "slot or executor", "fetch", "more work", "slow function", "commit or save", "fault"
 

@@ -85,7 +85,7 @@ class SuspendingRunner(SimulatedRunner):
         self._start_timers(execution)
 
     def _release_run(self, run_id):
-        """As in `SimulatedRunner`, the run's tasks end by themselves, and the scheduler ignores it."""
+        """As in `SimulatedRunner`, its tasks end by themselves, and the scheduler ignores that."""
         for execution in self.list_stopped_executions():
             if execution.spec.run_id == run_id:
                 self._system.counters["released suspensions"] += 1

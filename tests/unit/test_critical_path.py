@@ -12,7 +12,7 @@ def build_task(index, inputs, started_at, finished_at, committed_at, **overrides
     fields.update(index=index, name="task", inputs=inputs, worker="worker", attempts=1)
     fields.update(started_at=started_at, finished_at=finished_at, committed_at=committed_at)
     fields.update(commit_index=committed_at, loss_count=0, restore_count=0, cpus=1, resources=())
-    return TaskInfo(**fields | overrides)
+    return TaskInfo(**fields | {"suspended_s": 0} | overrides)
 
 
 def test_path_follows_the_last_input_and_accounts_for_all_time():
@@ -26,7 +26,7 @@ def test_path_follows_the_last_input_and_accounts_for_all_time():
     path = find_critical_path(RUN_INFO, tasks)
     assert path.task_indices == [1, 2, 3]
     expected = {"queue": 4, "fetch": 2, "execute": 13, "commit": 2, "save": 1, "recovery": 9}
-    assert path.phase_durations_s == expected | {"load": 1, "uncommitted": 0}
+    assert path.phase_durations_s == expected | {"load": 1, "suspended": 0, "uncommitted": 0}
     assert path.duration_s == 32
 
 

@@ -262,16 +262,23 @@ def _describe_status(run: RunInfo) -> str:
     return "failed (cancelled)" if run.is_cancelled else run.status
 
 
+def _describe_suspension(task: RunningTask) -> str | None:
+    if not task.suspended_s:
+        return None
+    return format_duration(task.suspended_s) + (" (now)" if task.is_suspended else "")
+
+
 def _print_running_tasks(tasks: list[RunningTask]) -> None:
     print_text(f"\nRunning tasks: {len(tasks)}")
     print_table(
-        ["TASK", "INDEX", "WORKER", "ELAPSED", "ATTEMPT", "LAST ERROR"],
+        ["TASK", "INDEX", "WORKER", "ELAPSED", "SUSPENDED", "ATTEMPT", "LAST ERROR"],
         [
             (
                 task.name,
                 task.index,
                 task.worker_name,
                 format_duration(task.elapsed_s),
+                _describe_suspension(task),
                 task.attempt,
                 task.last_error,
             )

@@ -9,7 +9,9 @@ import msgspec
 
 from caravel.protocol.client_messages import RunInfo, RunningTask, TaskInfo
 
-Phase = Literal["execute", "queue", "fetch", "load", "save", "commit", "recovery", "uncommitted"]
+Phase = Literal[
+    "execute", "suspended", "queue", "fetch", "load", "save", "commit", "recovery", "uncommitted"
+]
 
 
 class PathSegment(msgspec.Struct, frozen=True):
@@ -65,6 +67,7 @@ def merge_running_tasks(
             started_at=task.started_at,
             finished_at=reported_at,
             committed_at=reported_at,
+            suspended_s=task.suspended_s,
         )
     return merged_tasks
 
@@ -73,7 +76,7 @@ def get_execution_time(task: TaskInfo) -> float | None:
     """Return None unless the task executed in its own run. A retry has the original's times."""
     if task.is_reused or task.started_at is None or task.finished_at is None:
         return None
-    return task.finished_at - task.started_at
+    return task.finished_at - task.started_at - task.suspended_s
 
 
 def _select_uncommitted(
@@ -160,7 +163,8 @@ def _list_phase_ends(
             wait_phase: load_start_time - (task.fetch_s or 0.0),
             "fetch": load_start_time,
             "load": task.started_at,
-            "execute": task.finished_at,
+            "execute": task.finished_at - task.suspended_s,
+            "suspended": task.finished_at,  # Only the total is recorded, so it is placed last.
             "save" if task.is_stored else "commit": task.committed_at,
         }
         for phase, end_time in phase_ends.items():

@@ -22,6 +22,7 @@ MIN_SLOW_WORKER_RATIO = 1.5
 
 _PHASE_DESCRIPTIONS: dict[Phase, str] = {
     "execute": "executing",
+    "suspended": "suspended while more urgent tasks had the slots",
     "queue": "waiting for a slot or an executor",
     "fetch": "transferring inputs and code",
     "load": "loading code and inputs, and running setup functions",

@@ -174,6 +174,8 @@ class RunningTask(Record):
     elapsed_s: float
     attempt: int = 1
     last_error: str | None = None  # See `TaskInfo`.
+    suspended_s: float = 0.0  # The part of `elapsed_s` in which more urgent tasks had its slots.
+    is_suspended: bool = False
 
 
 class TaskInfo(Record):
@@ -213,6 +215,7 @@ class TaskInfo(Record):
     speculative: bool | None = None  # Its option, or else its run's.
     second_attempt_count: int = 0
     stalled_s: float = 0.0  # For which an attempt had run when a second one replaced it.
+    suspended_s: float = 0.0  # Between `started_at` and `finished_at`.
 
 
 class TaskLog(Record):

@@ -218,6 +218,7 @@ class RunningTasks(Message):
     request_id: int
     elapsed_times: list[tuple[int, int, float]]  # (task_index, epoch, seconds so far)
     logs: list[tuple[int, int, str]]  # (task_index, epoch, text)
+    suspensions: dict[int, tuple[float, bool]] = {}  # By task index: seconds, and if it is now.
 
 
 class RequestPin(Message):

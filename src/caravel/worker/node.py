@@ -45,7 +45,8 @@ from caravel.worker.network import WorkerNetwork
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
 from caravel.worker.scheduling.resource_queue import ResourceQueue
 from caravel.worker.scheduling.scheduler import Scheduler
-from caravel.worker.scheduling.tasks import RUNNING
+from caravel.worker.scheduling.suspension_policy import measure_suspended_s
+from caravel.worker.scheduling.tasks import RUNNING, SUSPENDED
 from caravel.worker.speeds.meters import start_speed_reporter
 
 logger = logging.getLogger(__name__)
@@ -176,14 +177,16 @@ class WorkerNode:
         self._scheduler.handle_store_message(shard_index, message)
 
     def _report_running_tasks(self, request: ReadRunningTasks) -> RunningTasks:
-        now = self._network.get_time()
-        elapsed_times = [
-            (task.spec.task_index, task.spec.epoch, now - task.started_at)
-            for task in self._scheduler.state.slot_holders
-            if task.state is RUNNING and task.spec.run_id == request.run_id
-        ]
+        now, state = self._network.get_time(), self._scheduler.state
+        elapsed_times, suspensions = [], {}
+        for task in (*state.slot_holders, *state.suspended_tasks):
+            if task.state in (RUNNING, SUSPENDED) and task.spec.run_id == request.run_id:
+                task_index, elapsed_s = task.spec.task_index, now - task.started_at
+                elapsed_times.append((task_index, task.spec.epoch, elapsed_s + task.suspended_s))
+                if suspended_s := measure_suspended_s(task, now):
+                    suspensions[task_index] = suspended_s, task.state is SUSPENDED
         logs = self._runner.list_running_logs(request.run_id) if request.includes_logs else []
-        return RunningTasks(request.request_id, elapsed_times, logs)
+        return RunningTasks(request.request_id, elapsed_times, logs, suspensions)
 
     def _handle_fatal_error(self, error: CaravelError) -> None:
         if self._registration.done():

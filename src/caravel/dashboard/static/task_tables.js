@@ -6,7 +6,8 @@ import {
 const CELL_BUILDERS = {
   Worker: (task) => task.worker,
   "Last attempt": (task) => createBadge(task.state),
-  "Time so far": (task) => formatDuration(task.elapsed_s),
+  "Time so far": (task) => formatDuration(task.elapsed_s)
+    + (task.suspended_s ? ` (${formatDuration(task.suspended_s)} suspended)` : ""),
   Duration: (task) => formatDuration(task.duration),
   Attempt: (task) => task.attempt,
   "Last error": (task) => task.last_error && removeEscapes(task.last_error),

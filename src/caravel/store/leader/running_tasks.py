@@ -95,12 +95,16 @@ def _list_tasks(run: ActiveRun, replies: list[_Reply]) -> list[RunningTask]:
                     faults.failure_count + faults.crash_count + 1,
                     faults.last_error,
                 )
+                task.suspended_s, task.is_suspended = reply.suspensions.get(
+                    task_index, (0.0, False)
+                )
                 tasks.append(task)
     return sorted(tasks, key=lambda task: task.started_at)
 
 
 def _list_attempts(run: ActiveRun, replies: list[_Reply]) -> list[Attempt]:
-    return [Attempt(x.index, x.started_at, x.elapsed_s) for x in _list_tasks(run, replies)]
+    tasks = _list_tasks(run, replies)
+    return [Attempt(x.index, x.started_at, max(x.elapsed_s - x.suspended_s, 0.0)) for x in tasks]
 
 
 def _list_logs(run: ActiveRun, replies: list[_Reply], max_size: int) -> list[TaskLog]:

@@ -171,7 +171,10 @@ def list_tasks(
                 attempts=faults.failure_count + faults.crash_count + has_succeeded,
                 ready_at=ready_at,
                 started_at=commit.started_at if commit else None,
-                finished_at=commit.started_at + commit.duration_s if commit else None,
+                finished_at=commit.started_at + commit.duration_s + commit.suspended_s
+                if commit
+                else None,
+                suspended_s=commit.suspended_s if commit else 0.0,
                 committed_at=commit.committed_at if commit else None,
                 fetch_s=commit.fetch_s if commit else None,
                 load_s=commit.load_s if commit else None,
