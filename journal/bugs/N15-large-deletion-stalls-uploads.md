@@ -10,6 +10,6 @@ pass.
 **Fix.** A replica proposes an epoch only while a majority has swept all but the last 16. A follower's request goes through
 the same queue. The sweeper records its progress after each batch.
 
-**Tests.** `large_deletion_stalls_uploads.py`, and `test_large_deletion_keeps_uploads_valid_and_leaves_no_blob`.
+**Tests.** `large_deletion_leaks_blobs.py`, and `test_large_deletion_keeps_uploads_valid_and_leaves_no_blob`.
 
 **Cost.** One request to each peer per 16 epochs, and one synced file per 512 deleted blobs.

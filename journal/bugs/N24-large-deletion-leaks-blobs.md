@@ -20,3 +20,7 @@ their own queue. `test_scan_during_a_late_sweep_delays_no_missed_deletion` force
 **A race in the test.** It still timed out in about 1 of 100 runs on a busy machine. A trace showed that the third replica's write ended 7 ms after
 the blobs' collection, although its copies were already visible. That replica rightly kept them for the orphan delay, as any new upload. The test
 now waits until the writes have ended. Its assertions are the same.
+
+**A wrong verdict of the script.** CI once found 2,010 blobs left on each replica. The tasks returned `os.urandom`, so each execution that was repeated after a false suspicion
+uploaded another blob, which rightly waits for the orphan delay of 10 minutes. A `SIGSTOP` of a worker for 8 s reproduced it: 1,520 blobs were left, and 2,833 on 0.5.0.
+The outputs now depend only on the arguments, so a repeated execution uploads the same blob.
