@@ -3,6 +3,7 @@ import itertools
 import os
 import subprocess
 import sys
+from unittest import mock
 
 import hypothesis
 import pytest
@@ -10,7 +11,7 @@ import pytest
 import caravel
 from caravel.cluster import local_directory
 from caravel.serialization.context import capture
-from caravel.serialization.modules.locations import list_local_modules
+from caravel.serialization.modules import locations
 from caravel.serialization.modules.sources import get_source
 from caravel.serialization.task_state import installed_changes
 from tests.port_locks import try_lock_port
@@ -77,7 +78,7 @@ def hide_modules_of_other_tests(request):
     conftest_names = [__name__, f"{request.module.__package__}.conftest"]
     own_names = collect_imported_names([request.module.__name__, *conftest_names])
     with pytest.MonkeyPatch.context() as patches:
-        for name in set(list_local_modules()) - own_names:
+        for name in set(locations.list_local_modules()) - own_names:
             module = sys.modules.get(name)
             patches.delitem(sys.modules, name, raising=False)
             package_name, _, attribute_name = name.rpartition(".")
@@ -94,10 +95,14 @@ def hide_modules_of_other_tests(request):
 
 @pytest.hookimpl(wrapper=True)
 def pytest_make_collect_report():
-    """The imports create little garbage. Dask would record `gc.disable()`, and restore it later."""
+    """The imports create little garbage. Dask would record `gc.disable()`, and restore it later.
+
+    A `bind` at a module's top level would analyze all test modules so far, in each process.
+    """
     thresholds = gc.get_threshold()
     gc.set_threshold(0)
     try:
-        return (yield)
+        with mock.patch.object(locations, "_select_local_modules", lambda names: []):
+            return (yield)
     finally:
         gc.set_threshold(*thresholds)

@@ -27,10 +27,13 @@ def test_longest_batch_is_first_and_a_batch_has_one_file():
 
 def test_each_test_runs_once_although_a_process_crashes(tmp_path):
     (tmp_path / "test_suite.py").write_text(SUITE_SOURCE)
+    # Without `--basetemp`, this process would delete the temporary files of earlier test runs.
+    options = f"-p xdist.plugin -p tests.scheduling -v -n 2 --basetemp={tmp_path}/base"
+    variables = {"PYTHONPATH": Path(__file__).parents[2], "PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
     process = subprocess.run(
-        [sys.executable, "-m", "pytest", "-p", "tests.scheduling", "-v", "-n", "2"],
+        [sys.executable, "-m", "pytest", *options.split()],
         cwd=tmp_path,
-        env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[2])},
+        env=os.environ | variables,
         capture_output=True,
         text=True,
     )
