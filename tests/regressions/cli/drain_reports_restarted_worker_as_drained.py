@@ -34,7 +34,7 @@ def main():
         with caravel.connect(cluster.cluster_file) as client:
             run = client.submit(caravel.task(time.sleep).bind(30))
             wait_until(run.list_running_tasks, 30, "a running task")
-        (worker,) = list_workers(cluster)
+        (worker,) = [row for row in cluster.list_nodes() if row["role"] == "worker"]
         command = cluster.start_process("drain", "drain", "worker-0", "--timeout=120")
         wait_until(lambda: list_workers(cluster)[0]["state"] == "draining", 30, "a drain")
         if not IS_CONTROL and "--pause" in sys.argv:

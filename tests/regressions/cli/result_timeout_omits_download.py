@@ -4,7 +4,6 @@
 With --control, no process is paused.
 """
 
-import json
 import sys
 import time
 
@@ -29,7 +28,7 @@ def build_graph():
 def main():
     with start_pipeline_cluster(PIPELINE) as cluster:
         run_id = submit_pipeline(cluster, "build_graph")
-        for row in json.loads(cluster.run_command("nodes", "--json").stdout):
+        for row in cluster.list_nodes():
             if row["role"] == "store" and not IS_CONTROL:
                 for child in psutil.Process(row["pid"]).children():
                     child.suspend()

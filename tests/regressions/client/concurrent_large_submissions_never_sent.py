@@ -12,7 +12,7 @@ import logging
 import os
 import signal
 
-from _nodes import find_leader, list_replicas
+from _nodes import get_leader, list_replicas
 from _support import IS_CONTROL, MIB, exit_with_verdict
 
 import caravel
@@ -37,7 +37,7 @@ async def submit_scenes(cluster):
     scenes = list(map(build_scene, range(SUBMISSION_COUNT)))
     async with caravel.connect_async(cluster.cluster_file) as client:
         await client.submit(measure_tile.bind("first"))
-        leader = await asyncio.to_thread(find_leader, cluster)
+        leader = await asyncio.to_thread(get_leader, cluster)
         replicas = await asyncio.to_thread(list_replicas, cluster)
         stopped_nodes = leader, next(node for node in replicas if node.pid != leader.pid)
         for node in stopped_nodes:

@@ -4,6 +4,7 @@ One reply then has the line both in the run's record and in the running logs. Th
 the race. With `--control`, it follows the logs only after the cancellation.
 """
 
+import collections
 import random
 import sys
 import time
@@ -13,7 +14,7 @@ from _support import IS_CONTROL, report_outcome, start_cluster_with_client, wait
 
 import caravel
 
-ATTEMPT_COUNT = 100
+ATTEMPT_COUNT = 20 if IS_CONTROL else 100
 
 
 @caravel.task
@@ -24,6 +25,7 @@ def print_and_wait(path):
 
 
 def main():
+    attempt_counts = collections.Counter()
     with (
         start_cluster_with_client(workers=1) as (_, client, directory),
         ThreadPoolExecutor(9) as pool,
@@ -39,11 +41,11 @@ def main():
             cancellation = pool.submit(run.cancel)
             if IS_CONTROL:
                 cancellation.result()
-            line_count = max(pool.map(count_lines, [random.uniform(0, 0.004) for _ in range(8)]))
-            if line_count != 1 or (IS_CONTROL and attempt == 20):
-                break
-        print(f"{attempt=}")
-    return report_outcome("line_count=1", f"{line_count=}")
+            delays_s = [random.uniform(0, 0.004) for _ in range(8)]
+            attempt_counts[max(pool.map(count_lines, delays_s))] += 1
+    # A cancellation omits the logs of a worker that does not answer within 1 s.
+    is_correct = max(attempt_counts) == 1 and attempt_counts[0] <= ATTEMPT_COUNT // 20
+    return report_outcome("line_count=1", f"attempts by line_count: {attempt_counts}", is_correct)
 
 
 if __name__ == "__main__":

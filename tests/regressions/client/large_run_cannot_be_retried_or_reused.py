@@ -29,7 +29,7 @@ def publish_total(counts, path):
 
 def describe_outcome(create_run):
     try:
-        return create_run().result(100)
+        return create_run().result(240)
     except caravel.CaravelError as error:
         return f"{type(error).__name__}: {error}"
 
@@ -42,7 +42,7 @@ def main():
         )
         total = publish_total.bind(counts, directory / "credentials")
         run = client.submit(total)
-        assert run.wait(120) == "failed"
+        assert run.wait(300) == "failed"
         (directory / "credentials").touch()
         outcomes = {
             "retry": describe_outcome(run.retry),

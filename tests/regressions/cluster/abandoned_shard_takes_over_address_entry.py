@@ -79,7 +79,7 @@ def main():
         cluster.stop_process("worker", 9)
         cluster.start_worker("worker-2")
         with caravel.connect(cluster.cluster_file) as client:
-            client.submit(caravel.task(abs).bind(-7), idempotency_key="daily").wait(30)
+            client.submit(caravel.task(abs).bind(-7), idempotency_key="shard-local:daily").wait(30)
             for machine in machines:
                 machine.start_replica()
             cluster.wait_until_healthy()

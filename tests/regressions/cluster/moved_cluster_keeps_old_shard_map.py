@@ -68,7 +68,10 @@ def main():
         with caravel.connect(cluster.cluster_file) as client:
             try:
                 graph = measure_size.bind(client.get_run(run_id).get_output())
-                assert client.submit(graph, idempotency_key="key", timeout=20).result(20) == 100_000
+                assert (
+                    client.submit(graph, idempotency_key="shard-local:key", timeout=20).result(20)
+                    == 100_000
+                )
             except caravel.CaravelError as error:
                 print(repr(error))
                 problems.append(f"get_output across shards raised {type(error).__name__}")

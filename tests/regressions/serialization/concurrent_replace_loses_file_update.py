@@ -6,7 +6,6 @@ its loss, the three replacements run at once. Each exits with 0.
 With --control, they run in turn.
 """
 
-import json
 import os
 import signal
 import sys
@@ -24,7 +23,7 @@ def main():
         cluster.initialize_cluster([cluster.allocate_addresses(3) for _ in range(SHARD_COUNT)])
         cluster.start_replicas()
         cluster.wait_until_healthy()
-        rows = json.loads(cluster.run_command("nodes", "--json").stdout)
+        rows = cluster.list_nodes()
         replica_pids = {row["name"]: row["pid"] for row in rows}
         for shard_index in range(SHARD_COUNT):
             # A paused replica is silent, like a machine without power.

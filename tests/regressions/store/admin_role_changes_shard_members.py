@@ -8,6 +8,7 @@ import asyncio
 import socket
 import time
 
+from _nodes import get_leader
 from _support import IS_CONTROL, exit_with_verdict
 from _users import issue_user_file, run_command, start_multi_user_cluster
 
@@ -26,7 +27,7 @@ def main():
             cluster, directory, "carol", *[] if IS_CONTROL else ["--admin"]
         )
         credentials = load_cluster_config(cluster_file).credentials
-        leader = next(node for node in cluster.list_nodes() if node.is_leader)
+        leader = get_leader(cluster)
         request = ChangeMember(0, MemberChange(3, address))
         try:
             asyncio.run(call_replica(leader.address, credentials, request, 5.0))

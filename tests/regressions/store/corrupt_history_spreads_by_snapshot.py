@@ -12,6 +12,7 @@ import tempfile
 
 from _nodes import (
     describe_shards,
+    get_follower,
     get_leader,
     list_replicas,
     read_log_messages,
@@ -61,7 +62,7 @@ def main():
         assert old_run.result(60) == MARKER
         write_log_entries(client, 3)  # The history's row reaches the main file at a checkpoint.
         leader = get_leader(cluster)
-        follower = next(node for node in list_replicas(cluster) if not node.is_leader)
+        follower = get_follower(cluster)
         stop_node(cluster, follower.name)
         write_log_entries(client, 0 if IS_CONTROL else 14)
         leader = get_leader(cluster)

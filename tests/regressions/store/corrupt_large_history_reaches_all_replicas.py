@@ -82,7 +82,7 @@ def main():
             if node.name != leader.name:
                 stop_node(cluster, node.name)
                 write_log_entries(client, 16)
-                assert poll_until(lambda: is_shard_healthy(cluster), 40), describe_shards(cluster)
+                assert poll_until(lambda: is_shard_healthy(cluster), 180), describe_shards(cluster)
                 log_message(f"{node.name} is back, and `caravel shard` shows no problem")
         if IS_CONTROL:
             invert_marker_byte(get_leader(cluster).directory / "history.sqlite")

@@ -12,7 +12,7 @@ import shutil
 import sys
 import tempfile
 
-from _nodes import describe_shards, list_replicas, stop_node
+from _nodes import describe_shards, list_replicas_by_role, stop_node
 from _support import exit_with_verdict, poll_until
 
 import caravel
@@ -52,7 +52,7 @@ def main():
         other_run = client.submit(echo.bind(42))
         for _ in range(12):
             client.submit(caravel.task(os.urandom).map([4000] * 1000)).wait(60)
-        replicas = sorted(list_replicas(cluster), key=lambda node: not node.is_leader)
+        replicas = list_replicas_by_role(cluster)
         assert poll_until(lambda: all(map(count_markers, replicas)), 60)
         stop_node(cluster, replicas[2].name)
         shutil.rmtree(replicas[2].directory)

@@ -29,11 +29,11 @@ def generate_bytes(index):
     return os.urandom(4000)
 
 
-def submit_run(client, output_count):
+def submit_run(client, output_count, timeout_s, errors=caravel.ClusterOverloadedError):
     """Return the completed run, or None if the store refuses it."""
     try:
-        run = client.submit(generate_bytes.map(range(output_count)), timeout=3)
-    except caravel.ClusterOverloadedError:
+        run = client.submit(generate_bytes.map(range(output_count)), timeout=timeout_s)
+    except errors:
         return None
     assert run.wait(60) == "completed"
     time.sleep(0.6)  # The history is written every 0.5 s.
@@ -53,14 +53,15 @@ def check_deletion(directory, paths):
         caravel.LocalCluster(2, 2, directory=directory, memory_limit=2**29) as cluster,
         cluster.connect() as client,
     ):
-        runs = list(iter(lambda: submit_run(client, 2000), None))
+        runs = list(iter(lambda: submit_run(client, 2000, 15), None))
         sizes_before = list_history_sizes(paths)
         log_message(f"{len(runs)} runs fill the disks; free MiB: {list_free_mib(paths)}")
         for arguments in [[x.id] for x in runs[:5]] if IS_CONTROL else [["--older-than", "1s"]]:
             time.sleep(1)
             log_message(run_command(cluster, "delete", *arguments).stdout.strip())
         deadline = time.monotonic() + TIMEOUT_S
-        accepts_runs = bool(poll_until(lambda: submit_run(client, 1), TIMEOUT_S))
+        errors = caravel.ClusterOverloadedError, caravel.ClusterUnavailableError
+        accepts_runs = bool(poll_until(lambda: submit_run(client, 1, 3, errors), TIMEOUT_S))
         # A follower can still be shrinking its file when the leader accepts runs again.
         poll_until(
             lambda: has_shrunk(sizes_before, list_history_sizes(paths)), deadline - time.monotonic()

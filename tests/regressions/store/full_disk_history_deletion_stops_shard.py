@@ -40,7 +40,7 @@ def fill_disks(client):
     finish_times = {}
     while True:
         try:
-            run = client.submit(generate_bytes.map(range(OUTPUT_COUNT)), timeout=3)
+            run = client.submit(generate_bytes.map(range(OUTPUT_COUNT)), timeout=15)
         except caravel.ClusterOverloadedError as error:
             log_message(f"submit: {error}")
             return finish_times

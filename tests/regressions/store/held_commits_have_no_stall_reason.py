@@ -16,7 +16,7 @@ from pathlib import Path
 
 from _deployment import Cluster
 from _store_machines import Machine
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import IS_CONTROL, poll_until, report_outcome, wait_until
 
 import caravel
 
@@ -50,6 +50,10 @@ def fill_disk(directory):
         os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - FREE_SIZE)
 
 
+def is_state_explained(info):
+    return info.status.is_final or "disk" in (info.stall_reason or "")
+
+
 def main():
     with Cluster() as cluster:
         machines = start_machines(cluster)
@@ -62,7 +66,7 @@ def main():
                 fill_disk(machine.replica_directory)
             time.sleep(2)
             (directory / "gate").touch()
-            time.sleep(3)
+            poll_until(lambda: is_state_explained(run.get_info()))
             info = run.get_info()
         print(cluster.run_command("status", run.id, check=False).stdout)
         print(cluster.run_command("shard", check=False).stdout)
@@ -71,7 +75,7 @@ def main():
         for machine in machines:
             subprocess.run(["umount", "--lazy", machine.replica_directory], check=True)
     got = info.status.value, info.stall_reason
-    is_correct = info.status.is_final or "disk" in (info.stall_reason or "")
+    is_correct = is_state_explained(info)
     return report_outcome("a completed run, or a stall reason about the disk", got, is_correct)
 
 

@@ -8,11 +8,10 @@ each repeat, and cancels the upload to the third after 0.5 s.
 `--control` also cuts that follower off from the client. Needs root and nft.
 """
 
-import json
 import sys
 import time
 
-from _remote_machine import STORE_HOST, STORE_PORTS, run_command, start_machines
+from _remote_machine import STORE_HOST, run_command, start_machines
 from _support import IS_CONTROL, describe_call, report_outcome
 
 import caravel
@@ -34,9 +33,7 @@ def main():
     with start_machines() as machines, caravel.connect(machines.cluster_file) as client:
         machines.start_worker("local")
         machines.limit_link_rate("10mbit")
-        reports = json.loads(run_command(*machines.build_command("shard", "status", "--json")))
-        pairs = zip(STORE_PORTS, reports, strict=True)
-        ports = [port for port, item in pairs if item["state"] != "leader"]
+        ports = machines.list_follower_ports()
         rule = f"tcp dport {ports[0]} drop"
         rule = rule if IS_CONTROL else f"ip saddr {STORE_HOST} {rule}"
         chain = f"chain input {{\ntype filter hook input priority 0;\n{rule}\n}}"

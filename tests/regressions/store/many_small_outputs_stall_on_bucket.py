@@ -3,7 +3,8 @@
 """One run with many small outputs stalls on a healthy bucket, while its uploads are repeated.
 
 The proxy accepts PUT requests at a fixed rate, and injects no error. All outputs need about 90 s at
-that rate. With --control, the same outputs come from consecutive runs of 500 tasks.
+that rate, and must be saved within the requests that it accepts in 170 s. A busy machine does not
+change that count. With --control, the same outputs come from consecutive runs of 500 tasks.
 """
 
 import collections
@@ -20,7 +21,8 @@ import caravel
 OUTPUT_COUNT = 9000
 RUN_TASK_COUNT = 500 if "--control" in sys.argv else OUTPUT_COUNT
 PUT_RATE_PER_S = 100
-TIMEOUT_S = 170
+MAX_PUT_COUNT = 170 * PUT_RATE_PER_S
+TIMEOUT_S = 600
 
 put_counts = collections.Counter()  # By key.
 rate_lock = threading.Lock()
@@ -48,10 +50,13 @@ def count_committed_outputs(client):
         run = client.submit(create_tile.map(range(start, start + RUN_TASK_COUNT)))
         next_report_time = time.monotonic() + 15
         while not (info := run.get_info()).status.is_final and time.monotonic() < deadline:
+            with rate_lock:
+                if (put_count := put_counts.total()) > MAX_PUT_COUNT:
+                    break
             time.sleep(0.2)
             if time.monotonic() > next_report_time:
                 next_report_time += 15
-                print(f"{info.committed_count=}, put_count={put_counts.total()}", flush=True)
+                print(f"{info.committed_count=}, {put_count=}", flush=True)
         total_count += info.committed_count
         if not info.status.is_final:
             break

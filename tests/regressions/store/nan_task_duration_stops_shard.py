@@ -7,6 +7,7 @@ With --control the fake clock returns a finite value.
 import math
 import time
 
+from _nodes import get_leader
 from _support import IS_CONTROL, exit_with_verdict
 from _users import issue_user_file, start_multi_user_cluster
 
@@ -39,7 +40,7 @@ def main():
         ada.submit(install_fake_clock.map([1e6 if IS_CONTROL else math.nan] * 6))
         time.sleep(3)
         results = [submit_probe(bob)]
-        leader = next(node for node in cluster.list_nodes() if node.is_leader)
+        leader = get_leader(cluster)
         cluster.restart_node(leader.name)
         time.sleep(5)
         results.append(submit_probe(bob))

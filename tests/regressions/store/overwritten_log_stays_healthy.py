@@ -11,19 +11,14 @@ import time
 
 from _cases import TIMEOUT_S
 from _live_files import glob_paths
-from _nodes import kill_node, list_nodes, read_command_output  # fmt: skip
+from _nodes import (
+    get_replica_states,
+    kill_node,
+    list_replicas_by_role,
+)
 from _support import IS_CONTROL, exit_with_verdict, poll_until, start_cluster_with_directory
 
 import caravel
-
-
-def get_state(cluster, node):
-    (line,) = [
-        line for line in read_command_output(cluster, "shard").splitlines() if node.address in line
-    ]
-    return next(
-        word for word in line.split() if word in ("leader", "follower", "unverified", "down")
-    )
 
 
 def damage_file(path):
@@ -40,7 +35,7 @@ def list_files(node, kind):
 
 
 with start_cluster_with_directory() as (cluster, _), cluster.connect() as client:
-    followers = [node for node in list_nodes(cluster, "store") if not node.is_leader]
+    followers = list_replicas_by_role(cluster)[1:]
     for _ in range(400):
         if list_files(followers[1], "snapshot"):
             break
@@ -53,11 +48,11 @@ with start_cluster_with_directory() as (cluster, _), cluster.connect() as client
         for path in paths:
             damage_file(path)
         time.sleep(10)  # The state must last.
-        states[kind] = get_state(cluster, node)
+        states[kind] = get_replica_states(cluster)[node.name]
         if states[kind] != "down":
             kill_node(cluster, node, signal.SIGTERM)
         cluster.restart_node(node.name)
-        poll_until(lambda: get_state(cluster, node) == "follower", 10)
+        poll_until(lambda: get_replica_states(cluster)[node.name] in ("leader", "follower"), 10)
         for line in (cluster.directory / "logs" / f"{node.name}.log").read_text().splitlines():
             if line.startswith("{") and "unverified" in (message := json.loads(line)["message"]):
                 print("log:", message[:250])

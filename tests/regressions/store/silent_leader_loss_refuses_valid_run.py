@@ -10,6 +10,7 @@ import signal
 import sys
 import time
 
+from _nodes import get_leader
 from _support import IS_CONTROL, report_outcome, start_cluster_with_client, wait_until
 
 import caravel
@@ -35,7 +36,7 @@ def main():
         cluster.add_worker(slots=4)
         assert client.submit(train_model.bind(1)).result(60) == 2
         time.sleep(3)  # The large worker learns that its run has ended.
-        leader = next(node for node in cluster.list_nodes() if node.is_leader)
+        leader = get_leader(cluster)
         if not IS_CONTROL:
             os.kill(leader.pid, signal.SIGSTOP)
         try:

@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 from _namespaces import enter_mount_namespace, list_free_mib, mount_small_disks
-from _nodes import describe_shards, list_replicas, read_log_messages, stop_node
+from _nodes import describe_shards, get_follower, list_replicas, read_log_messages, stop_node
 from _support import IS_CONTROL, MIB, exit_with_verdict, log_message
 
 import caravel
@@ -43,7 +43,7 @@ def check_catch_up(directory, paths):
     ):
         while (paths[0] / "history.sqlite").stat().st_size < HISTORY_SIZE:
             assert client.submit(generate_bytes.map(range(1000))).wait(60) == "completed"
-        follower = next(node for node in list_replicas(cluster) if not node.is_leader)
+        follower = get_follower(cluster)
         stop_node(cluster, follower.name, signal.SIGKILL)
         time.sleep(1)
         log_message(f"free MiB: {list_free_mib(paths)}; emptying {follower.name}")

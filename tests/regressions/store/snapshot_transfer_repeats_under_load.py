@@ -19,7 +19,7 @@ import threading
 import time
 
 from _live_files import glob_paths
-from _nodes import describe_shards, list_replicas, stop_node
+from _nodes import describe_shards, get_follower, stop_node
 from _support import IS_CONTROL, MIB, exit_with_verdict, log_message
 
 import caravel
@@ -84,7 +84,7 @@ def main():
         caravel.LocalCluster(2, 2, directory=f"{parent}/cluster", memory_limit=2**29) as cluster,
         cluster.connect() as client,
     ):
-        follower = next(node for node in list_replicas(cluster) if not node.is_leader)
+        follower = get_follower(cluster)
         while (follower.directory / "history.sqlite").stat().st_size < HISTORY_SIZE:
             assert client.submit(generate_bytes.map(range(1000))).wait(60) == "completed"
         stop_request, run_ids = threading.Event(), []

@@ -136,6 +136,15 @@ class Cluster:
         output = repeat_after_timeout(lambda: self.run_command("shard", "--json", **options).stdout)
         return json.loads(output or "[]")
 
+    def list_nodes(self):
+        """Return the rows of `caravel nodes`, once each node has answered with its `pid`."""
+
+        def probe_nodes():
+            rows = json.loads(self.run_command("nodes", "--json").stdout)
+            return all(row["pid"] for row in rows) and rows
+
+        return wait_until(probe_nodes, 60, "an answer of each node")
+
     def wait_for_leader(self, shard_index=0):
         """Return the leader's row of `list_replicas`. During an election, no row is."""
 

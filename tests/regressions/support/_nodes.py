@@ -18,11 +18,7 @@ def list_replicas(cluster):
 
 
 def get_leader(cluster, shard_index=0):
-    def find_leader():
-        replicas = list_replicas(cluster)
-        return next((x for x in replicas if x.is_leader and x.shard == shard_index), None)
-
-    return poll_until(find_leader, 20)
+    return list_replicas_by_role(cluster, shard_index)[0]
 
 
 def get_node(cluster, name):
@@ -31,7 +27,7 @@ def get_node(cluster, name):
 
 def stop_node(cluster, name, signal_number=signal.SIGTERM):
     os.kill(get_node(cluster, name).pid, signal_number)
-    assert poll_until(lambda: not get_node(cluster, name).is_alive, 20), f"{name=} did not exit"
+    assert poll_until(lambda: not get_node(cluster, name).is_alive), f"{name=} did not exit"
 
 
 def restart_dead_replicas(cluster):
@@ -68,8 +64,7 @@ def get_directory_size(directory):
 
 
 def get_follower(cluster):
-    leader_name = get_leader(cluster).name
-    return next(node for node in list_replicas(cluster) if node.name != leader_name)
+    return list_replicas_by_role(cluster)[1]
 
 
 def is_node_alive(cluster, name):
@@ -78,7 +73,7 @@ def is_node_alive(cluster, name):
 
 def terminate_node(cluster, node):
     os.kill(node.pid, signal.SIGTERM)
-    assert poll_until(lambda: not is_node_alive(cluster, node.name), 20), f"{node.name=} still runs"
+    assert poll_until(lambda: not is_node_alive(cluster, node.name)), f"{node.name=} still runs"
 
 
 def read_all_log_messages(cluster, name, levels=("warning", "error", "critical")):
@@ -109,10 +104,15 @@ def read_command_output(cluster, *arguments):
     return (process.stdout + process.stderr).strip()
 
 
-def list_replicas_by_role(cluster):
-    """Return the replicas of shard 0, starting with the leader."""
-    nodes = [node for node in cluster.list_nodes() if node.shard == 0]
-    return sorted(nodes, key=lambda node: not node.is_leader)
+def list_replicas_by_role(cluster, shard_index=0):
+    """Return the replicas of a shard, starting with the leader, once one has answered as such."""
+
+    def sort_replicas():
+        nodes = [node for node in cluster.list_nodes() if node.shard == shard_index]
+        nodes.sort(key=lambda node: not node.is_leader)
+        return nodes[0].is_leader and nodes
+
+    return wait_until(sort_replicas, description=f"a leader of {shard_index=}")
 
 
 def list_workers(cluster):
@@ -139,13 +139,6 @@ def sum_worker_metric(cluster, name):
     addresses = [node.address for node in list_workers(cluster)]
     reports = probe_metrics(addresses, load_cluster_config(cluster.cluster_file).credentials)
     return sum(report.values[f"worker_{name}"] for report in reports.values())
-
-
-def find_leader(cluster):
-    """Return the leader of a cluster with one shard, once there is one."""
-    leaders = []
-    wait_until(lambda: leaders.extend(n for n in cluster.list_nodes() if n.is_leader) or leaders)
-    return leaders[0]
 
 
 def list_logged_errors(cluster) -> list[str]:

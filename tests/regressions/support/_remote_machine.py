@@ -1,6 +1,7 @@
 """A store in this network namespace, and a remote machine behind a veth pair. Needs root."""
 
 import contextlib
+import json
 import subprocess
 import sys
 import tempfile
@@ -38,12 +39,21 @@ class Machines:
         run_command(*self.build_command("init", "--shard", addresses))
         for index in range(len(STORE_PORTS)):
             self._start_process(self.build_command("store", "--shard", 0, "--replica", index))
-        command = self.build_command("shard")
-        wait_until(lambda: not subprocess.run(command, capture_output=True).returncode)
+        self.list_follower_ports()
 
     def build_command(self, *arguments):
         arguments = [*arguments, "--cluster", self.cluster_file]
         return [sys.executable, "-m", "caravel", *map(str, arguments)]
+
+    def list_follower_ports(self):
+        """Wait for an answer in which the shard is healthy."""
+
+        def probe_replicas():
+            process = subprocess.run(self.build_command("shard", "--json"), capture_output=True)
+            return not process.returncode and json.loads(process.stdout)
+
+        pairs = zip(STORE_PORTS, wait_until(probe_replicas), strict=True)
+        return [port for port, row in pairs if row["state"] != "leader"]
 
     def start_worker(self, name, is_remote=False, slots=2):
         options = ["--name", name, "--slots", slots, "--memory-limit", "256MiB"]

@@ -13,6 +13,7 @@ import caravel
 
 IS_CONTROL = "--control" in sys.argv
 MIB = 1 << 20
+MAX_POLL_INTERVAL_S = 0.5
 _START_TIME = time.monotonic()
 
 
@@ -36,11 +37,17 @@ def use_deletion_guard():
 
 
 def poll_until(predicate, timeout_s=60, interval_s=0.05):
-    """Return the first true value of `predicate`, or its last value after `timeout_s`."""
+    """Return the first true value of `predicate`, or its last value after `timeout_s`.
+
+    The last call starts after the timeout, so a stall of this process cannot hide the event.
+    """
     deadline = time.monotonic() + timeout_s
-    while not (value := predicate()) and time.monotonic() < deadline:
-        time.sleep(interval_s)
-    return value
+    while True:
+        start_time = time.monotonic()
+        if (value := predicate()) or start_time >= deadline:
+            return value
+        # A predicate that starts a command would otherwise occupy a core.
+        time.sleep(max(interval_s, min(time.monotonic() - start_time, MAX_POLL_INTERVAL_S)))
 
 
 def wait_until(predicate, timeout_s=60, description=None):

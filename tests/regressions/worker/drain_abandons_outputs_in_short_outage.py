@@ -5,7 +5,6 @@ Two of three replicas pause for 10 s while a worker receives SIGTERM. Another wo
 The control has the drain without the pause. `--pause-only` has the pause without the drain.
 """
 
-import json
 import os
 import signal
 import sys
@@ -49,7 +48,7 @@ with Cluster() as cluster:
         wait_until(lambda: run.get_info().committed_count == 2, 30, "two commits")
         cluster.start_process("worker-b", *options)
         wait_until(lambda: "3/3 slots" in cluster.run_command("nodes").stdout, 30, "worker-b")
-        nodes = json.loads(cluster.run_command("nodes", "--json").stdout)
+        nodes = cluster.list_nodes()
         paused_pids = [] if IS_CONTROL else [node["pid"] for node in nodes[:2]]
         for pid in paused_pids:
             os.kill(pid, signal.SIGSTOP)

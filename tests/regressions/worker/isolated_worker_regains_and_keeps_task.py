@@ -6,12 +6,19 @@ It gives the task up once, gets it again as the only worker, and then never repo
 With `--control`, the healthy worker starts before the first report.
 """
 
-import json
 import os
 import sys
 
-from _remote_machine import REMOTE_HOST, STORE_PORTS, run_command, start_machines
-from _support import IS_CONTROL, append_line, count_lines, describe_call, report_outcome, wait_until
+from _remote_machine import REMOTE_HOST, run_command, start_machines
+from _support import (
+    IS_CONTROL,
+    append_line,
+    count_lines,
+    describe_call,
+    poll_until,
+    report_outcome,
+    wait_until,
+)
 
 import caravel
 
@@ -23,25 +30,28 @@ def create_tile(directory):
     return os.urandom(100_000)
 
 
+def drop_packets_to_followers(machines):
+    port_set = ", ".join(map(str, machines.list_follower_ports()))
+    rule = f"ip saddr {REMOTE_HOST} tcp dport {{ {port_set} }} drop"
+    chain = f"chain input {{\ntype filter hook input priority 0;\n{rule}\n}}"
+    table = "table inet partition"
+    run_command("nft", "-f", "-", input=f"add {table}\nflush {table}\n{table} {{\n{chain}\n}}\n")
+
+
 def main():
     with start_machines() as machines, caravel.connect(machines.cluster_file) as client:
         machines.start_worker("remote", is_remote=True)
         (directory := machines.directory / "output").mkdir()
         run = client.submit(create_tile.bind(directory))
         wait_until((directory / "started").exists)
-        reports = json.loads(run_command(*machines.build_command("shard", "status", "--json")))
-        ports = [
-            port
-            for port, item in zip(STORE_PORTS, reports, strict=True)
-            if item["state"] != "leader"
-        ]
-        port_set = ", ".join(map(str, ports))
-        rule = f"ip saddr {REMOTE_HOST} tcp dport {{ {port_set} }} drop"
-        chain = f"chain input {{\ntype filter hook input priority 0;\n{rule}\n}}"
-        run_command("nft", "-f", "-", input=f"table inet partition {{\n{chain}\n}}\n")
+        drop_packets_to_followers(machines)
         (directory / "released").touch()
-        if not IS_CONTROL:
-            wait_until(lambda: count_lines(directory / "started") == 2, 120)
+
+        def has_task_restarted():
+            drop_packets_to_followers(machines)  # A busy machine can cause an election.
+            return count_lines(directory / "started") >= 2
+
+        assert IS_CONTROL or poll_until(has_task_restarted, 240, interval_s=3)
         machines.start_worker("local")
         outcome = describe_call(lambda: len(run.result(120)))
         print(f"stall_reason={run.get_info().stall_reason!r}")

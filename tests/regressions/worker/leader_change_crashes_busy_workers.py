@@ -12,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from _nodes import find_leader, list_logged_errors, list_workers
+from _nodes import get_leader, list_logged_errors, list_workers
 from _support import IS_CONTROL, MIB, exit_with_verdict, wait_until
 
 import caravel
@@ -57,7 +57,7 @@ def main():
 
         got = "no worker exits"
         for change_count in range(1, MAX_LEADER_CHANGE_COUNT + 1):
-            leader = find_leader(cluster)
+            leader = get_leader(cluster)
             os.kill(leader.pid, signal.SIGTERM)
             wait_until(
                 lambda: not any(n.is_alive for n in cluster.list_nodes() if n.pid == leader.pid)

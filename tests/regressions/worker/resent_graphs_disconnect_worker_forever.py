@@ -12,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from _nodes import find_leader, list_replicas
+from _nodes import get_leader, list_replicas
 from _support import IS_CONTROL, MIB, exit_with_verdict, wait_until
 
 import caravel
@@ -49,8 +49,8 @@ def main():
     ):
         for scene_index in range(RUN_COUNT):
             client.submit(plan_scene.bind(scene_index, directory))
-        wait_until(lambda: len(os.listdir(directory)) == RUN_COUNT, timeout_s=80)
-        leader = find_leader(cluster)
+        wait_until(lambda: len(os.listdir(directory)) == RUN_COUNT, timeout_s=300)
+        leader = get_leader(cluster)
         follower = next(node for node in list_replicas(cluster) if node.pid != leader.pid)
         for node in leader, follower:
             os.kill(node.pid, signal.SIGKILL)

@@ -1,9 +1,9 @@
 """WRK3: a worker's pause must not count toward `timeout`, or spend a retry.
 
-A task with timeout=3 and retries=0 waits for a file. Its worker and its executor are paused together
-30 times for 0.2 s, as in a VM migration. In 0.4.0 such a pause always counted.
+A task with timeout=15 and retries=0 waits for a file. Its worker and its executor are paused together
+100 times for 0.2 s, as in a VM migration. In 0.4.0 such a pause always counted.
 
-With --control, there is one pause of 6 s.
+With --control, there is one pause of 20 s.
 """
 
 import contextlib
@@ -19,7 +19,7 @@ from _support import IS_CONTROL, exit_with_verdict, get_run_outcome, start_clust
 import caravel
 
 
-@caravel.task(timeout=3, retries=0)
+@caravel.task(timeout=15, retries=0)
 def compute_tile(pid_path):
     with caravel.write_atomically(pid_path) as temporary_path:
         temporary_path.write_text(str(os.getpid()))
@@ -44,7 +44,7 @@ def run_paused_task():
         run = client.submit(compute_tile.bind(pid_path))
         wait_until(pid_path.exists)
         pids = [worker.pid, int(pid_path.read_text())]
-        for duration_s in [6] if IS_CONTROL else [0.2] * 30:
+        for duration_s in [20] if IS_CONTROL else [0.2] * 100:
             send_signal(pids, signal.SIGSTOP)
             time.sleep(duration_s)
             send_signal(reversed(pids), signal.SIGCONT)

@@ -7,7 +7,6 @@ output to a majority, and retries forever. Its heartbeats continue, so the task 
 `--control` also drops its packets to the leader. Needs root and nft.
 """
 
-import json
 import os
 import sys
 
@@ -30,12 +29,7 @@ def main():
         (directory := machines.directory / "output").mkdir()
         run = client.submit(create_tile.bind(directory))
         wait_until((directory / "started").exists)
-        reports = json.loads(run_command(*machines.build_command("shard", "status", "--json")))
-        ports = [
-            port
-            for port, item in zip(STORE_PORTS, reports, strict=True)
-            if item["state"] != "leader"
-        ]
+        ports = machines.list_follower_ports()
         port_set = ", ".join(map(str, STORE_PORTS if IS_CONTROL else ports))
         rule = f"ip saddr {REMOTE_HOST} tcp dport {{ {port_set} }} drop"
         chain = f"chain input {{\ntype filter hook input priority 0;\n{rule}\n}}"
