@@ -10,6 +10,9 @@ from pathlib import Path
 
 import psutil
 
+# A call that is refused until its timeout names the cause only if one attempt has ended by then.
+REFUSAL_TIMEOUT_S = 8
+
 
 def find_paths(directory, pattern):
     """`Path.rglob` raises if a running node removes a subdirectory meanwhile."""
@@ -24,10 +27,12 @@ def find_paths(directory, pattern):
 def wait_until(condition, timeout_s=60.0, interval_s=0.02):
     """Return the first truthy value of `condition()`, or fail after `timeout_s`."""
     deadline = time.monotonic() + timeout_s
-    while not (value := condition()):
-        assert time.monotonic() < deadline, f"condition is false after timeout_s={timeout_s}"
+    while True:
+        start_time = time.monotonic()
+        if value := condition():
+            return value
+        assert start_time < deadline, f"condition is false after timeout_s={timeout_s}"
         time.sleep(interval_s)
-    return value
 
 
 async def wait_until_async(condition, timeout_s=60.0, interval_s=0.005):

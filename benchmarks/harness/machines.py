@@ -40,7 +40,7 @@ class Machine(msgspec.Struct):
             for name, values in self.series.items()
         }
         utilizations = {}
-        if "cpu_total_s" in rates:
+        if rates.get("cpu_total_s"):  # It is 0 if the samples start after the interval.
             utilizations["cpu"] = rates["cpu_busy_s"] / rates["cpu_total_s"]
             utilizations["steal"] = rates["cpu_steal_s"] / rates["cpu_total_s"]
             utilizations["disk"] = rates["disk_busy_s"]

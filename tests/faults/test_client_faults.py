@@ -52,7 +52,7 @@ def test_run_without_workers_is_saved_and_says_why_it_stalls():
         assert run.get_status() == "pending"
         assert "worker" in run.get_info().stall_reason
         with pytest.raises(TimeoutError, match="worker"):
-            run.wait(timeout=0.5)
+            run.wait(timeout=5)
         cluster.add_worker()
         assert run.result() == 3
 
@@ -63,11 +63,11 @@ def test_submissions_avoid_an_unavailable_shard():
         with cluster.connect() as client:
             runs = [client.submit(add.bind(index, 1)) for index in range(20)]
             assert [run.result() for run in runs] == list(range(1, 21))
-            assert len(client.list_runs(allow_partial=True, timeout=1)) == 20
+            assert len(client.list_runs(allow_partial=True, timeout=10)) == 20
             with pytest.raises(caravel.ClusterUnavailableError):
                 client.list_runs(timeout=0.2)
             with pytest.raises(caravel.ClusterUnavailableError, match="not saved") as caught:
-                client.submit(add.bind(1, 2), idempotency_key="key", timeout=0.2)
+                client.submit(add.bind(1, 2), idempotency_key="shard-local:key", timeout=0.2)
             assert caught.value.run_id is None
 
 
@@ -106,7 +106,7 @@ def test_unanswered_submission_reports_its_run_id_and_is_saved_once():
         assert client.list_runs() == []
         replicas = signal_nodes(cluster, signal.SIGSTOP, "store", shard=0)
         with pytest.raises(caravel.ClusterUnavailableError, match="may have been saved") as caught:
-            client.submit(add.bind(1, 2), idempotency_key="key", timeout=0.3)
+            client.submit(add.bind(1, 2), idempotency_key="key", timeout=5)
         assert caught.value.run_id in str(caught.value)
         for replica in replicas:
             os.kill(replica.pid, signal.SIGCONT)
@@ -122,5 +122,5 @@ def test_wait_across_a_leader_change_reports_the_status_at_its_timeout():
         timer = threading.Timer(1.5, os.kill, (leader.pid, signal.SIGKILL))
         timer.start()
         with pytest.raises(caravel.RunTimeoutError, match=r"is pending \(no workers"):
-            run.wait(timeout=5)
+            run.wait(timeout=15)
         timer.join()

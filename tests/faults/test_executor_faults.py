@@ -17,6 +17,7 @@ from tests.faults.harness.scenario import RUN_TIMEOUT_S
 
 # SIGCONT has no effect. It only shows that the failpoint was reached.
 SIGNAL_NAMES = ["SIGCONT", "SIGKILL", "SIGSTOP"]
+DETECTOR_PATCHES = {"SIGCONT": [patches.extend_silence_limit]}
 
 
 def run_with_failpoint(scenario, failpoint, signal_name, outputs):
@@ -34,7 +35,7 @@ def run_with_failpoint(scenario, failpoint, signal_name, outputs):
 @pytest.mark.parametrize("signal_name", SIGNAL_NAMES)
 def test_batched_tasks_keep_their_own_results_failures_and_logs(start_scenario, signal_name):
     failpoint = patches.signal_during_revocation
-    scenario = start_scenario(patches=[failpoint])
+    scenario = start_scenario(patches=[failpoint, *DETECTOR_PATCHES.get(signal_name, [])])
     outputs, expected, actions = build_short_tasks(scenario.directory, 1000, random.Random(0))
     result, tasks, logs = run_with_failpoint(scenario, failpoint, signal_name, outputs)
     assert [checksum for checksum, _ in result] == expected
@@ -54,7 +55,8 @@ def test_batched_tasks_keep_their_own_results_failures_and_logs(start_scenario, 
 @pytest.mark.parametrize("signal_name", SIGNAL_NAMES)
 def test_executor_crash_during_a_write_loses_no_committed_output(start_scenario, signal_name):
     failpoint = patches.signal_before_output_write
-    scenario = start_scenario(patches=[failpoint, patches.interrupt_output_writes])
+    further_patches = patches.interrupt_output_writes, *DETECTOR_PATCHES.get(signal_name, [])
+    scenario = start_scenario(patches=[failpoint, *further_patches])
     outputs = build_array_tasks(12, random.Random(0))
     result, tasks, _ = run_with_failpoint(scenario, failpoint, signal_name, outputs)
     assert result == caravel.run_sequential(outputs)

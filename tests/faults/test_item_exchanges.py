@@ -10,6 +10,7 @@ import pytest
 import caravel
 from caravel.protocol.identifiers import get_worker_address
 from tests import library_outputs
+from tests.faults.harness.patches import extend_silence_limit, start_patched_cluster
 from tests.support import wait_until
 
 TIMEOUT_S = 300
@@ -51,8 +52,9 @@ def wait_for_gate(path, *_):
     "build_piece", [build_plain_piece, build_unverified_piece, build_masked_piece]
 )
 def test_lost_worker_repeats_only_its_own_producers(tmp_path, build_piece):
+    options = {"workers": 3, "slots": 1, "replicas": 1}
     with (
-        caravel.LocalCluster(workers=3, slots=1, replicas=1) as cluster,
+        start_patched_cluster(tmp_path, [extend_silence_limit], **options) as cluster,
         cluster.connect() as client,
     ):
         scenes = split_scene.map(range(COUNT), build_piece=build_piece)

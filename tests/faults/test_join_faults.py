@@ -6,6 +6,7 @@ import pytest
 
 from caravel.protocol.limits import MIB
 from tests.faults.harness.graphs import Graph, Task
+from tests.faults.harness.patches import extend_silence_limit
 
 LARGE_JOIN_SIZE = 128 * MIB
 WIDE_JOIN_INPUT_COUNT = 400
@@ -20,7 +21,8 @@ WIDE_JOIN_INPUT_COUNT = 400
 def test_join_survives_the_loss_of_its_prefetching_worker(
     start_scenario, input_count, payload_size, signal_name
 ):
-    scenario = start_scenario()
+    is_drain = signal_name == "SIGTERM"
+    scenario = start_scenario(patches=[extend_silence_limit] if is_drain else [])
     cluster = scenario.cluster
     inputs = [Task([], payload_size) for _ in range(input_count)] + [Task([0], barrier="last")]
     run = scenario.submit_graph(Graph([*inputs, Task(list(range(len(inputs))))]))
@@ -31,6 +33,5 @@ def test_join_survives_the_loss_of_its_prefetching_worker(
     cluster.signal_nodes(initial_workers, signal.Signals[signal_name])
     scenario.release_barrier("last")
     assert scenario.wait_for_run(run) == "completed"
-    is_drain = signal_name == "SIGTERM"
     counts = scenario.assert_promises(expects_single_execution=is_drain)
     assert (counts["outputs restored"] == 0) == is_drain

@@ -7,6 +7,7 @@ import pytest
 import caravel
 from tests.faults.harness import faults
 from tests.faults.harness.graphs import build_stencil, build_uniform_graph
+from tests.faults.harness.patches import extend_silence_limit
 from tests.faults.harness.scenario import wait_for_progress
 from tests.support import wait_until
 
@@ -71,7 +72,7 @@ def test_mixed_runs_complete_under_load_after(start_scenario, partition):
 
 
 def test_mixed_runs_execute_each_task_once_without_faults(start_scenario):
-    scenario = start_scenario(workers=2, shards=2)
+    scenario = start_scenario(workers=2, shards=2, patches=[extend_silence_limit])
     scenario.cluster.wait_until_ready(scenario.cluster.add_workers(3, **GPU_WORKER))
     for _ in range(6):
         submit_mixed_graph(scenario)

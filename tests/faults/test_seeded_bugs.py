@@ -25,11 +25,14 @@ from tests.faults.harness.graphs import Graph, Task, build_fork_join, build_unif
 from tests.faults.harness.network import CLIENT_HOST
 from tests.faults.harness.recording_client import RecordingClient
 from tests.faults.harness.replacements import retire_replica
+from tests.faults.harness.scenario import RUN_TIMEOUT_S
 from tests.simulation import seeded_bugs
 from tests.support import wait_until
 
-# How long a scenario waits for an event that only the bug causes.
-OBSERVATION_TIMEOUT_S = 5
+
+def get_observation_timeout(has_bug):
+    """Return the seconds that a scenario waits for an event that only the bug causes."""
+    return 60 if has_bug else 5
 
 
 def acknowledge_before_sync():
@@ -79,13 +82,13 @@ def delay_blob_repairs():
     copy_blob = BlobRepairer._copy_blob
 
     async def copy_later(*arguments):
-        await asyncio.sleep(2)
+        await asyncio.sleep(6)
         await copy_blob(*arguments)
 
     return patch.object(BlobRepairer, "_copy_blob", copy_later)
 
 
-def boot_every_retired_machine(scenario):
+def boot_every_retired_machine(scenario, has_bug):
     cluster, graph, machines = scenario.cluster, Graph([Task([])]), []
     for name in cluster.list_replicas():
         scenario.wait_for_run(scenario.submit_graph(Graph([Task([])])))
@@ -99,11 +102,13 @@ def boot_every_retired_machine(scenario):
             resources.enter_context(machine.keep_running())
         client = RecordingClient(machines[0].cluster_file, cluster.directory)
         resources.callback(client.close)
-        if run_id := client.submit_graph(graph, timeout=OBSERVATION_TIMEOUT_S).get("run_id"):
+        if run_id := client.submit_graph(graph, timeout=get_observation_timeout(has_bug)).get(
+            "run_id"
+        ):
             scenario.runs.append((graph.key, run_id))
 
 
-def delete_the_blobs_of_each_healthy_replica(scenario):
+def delete_the_blobs_of_each_healthy_replica(scenario, has_bug):
     cluster = scenario.cluster
     scenario.wait_for_run(scenario.submit_graph(Graph([Task([], 1_000_000)])))
     for name in cluster.list_replicas():
@@ -112,10 +117,10 @@ def delete_the_blobs_of_each_healthy_replica(scenario):
         shutil.rmtree(cluster.get_directory(name) / "blobs")
         cluster.start_nodes([name])
     cluster.wait_until_recovered()
-    scenario.client.read_final_state(*scenario.runs.pop(), 2 * OBSERVATION_TIMEOUT_S)
+    scenario.client.read_final_state(*scenario.runs.pop(), 10 if has_bug else RUN_TIMEOUT_S)
 
 
-def commit_a_join_input_twice(scenario):
+def commit_a_join_input_twice(scenario, has_bug):
     patches.enable_failpoint(scenario.directory, patches.signal_after_return, signal.SIGSTOP)
     inputs = [Task([], 0), Task([], 0, barrier="second"), Task([], 0, barrier="never")]
     run = scenario.submit_graph(Graph([*inputs, Task([0, 1, 2])]))
@@ -128,12 +133,12 @@ def commit_a_join_input_twice(scenario):
     scenario.client.cancel_run(*run)
 
 
-def lose_power_during_a_sync(scenario):
+def lose_power_during_a_sync(scenario, has_bug):
     cluster, graph = scenario.cluster, Graph([Task([], barrier="end")])
     scenario.wait_for_run(scenario.submit_graph(Graph([Task([])])))
     blocked_sync_file = scenario.directory / patches.BLOCKED_SYNC_FILE_NAME
     blocked_sync_file.touch()
-    record = scenario.client.submit_graph(graph, timeout=OBSERVATION_TIMEOUT_S)
+    record = scenario.client.submit_graph(graph, timeout=get_observation_timeout(has_bug))
     if "run_id" in record:
         scenario.runs.append((graph.key, record["run_id"]))
     cluster.stop_nodes(cluster.list_replicas())
@@ -144,7 +149,7 @@ def lose_power_during_a_sync(scenario):
     scenario.release_barrier("end")
 
 
-def lose_a_nondeterministic_output(scenario):
+def lose_a_nondeterministic_output(scenario, has_bug):
     source = Task([], 6_000, function="compute_nondeterministic")
     tasks = [source, Task([0], 0), Task([1], 0, barrier="restart"), Task([0, 2])]
     run = scenario.submit_graph(Graph(tasks, "memory"))
@@ -156,7 +161,7 @@ def lose_a_nondeterministic_output(scenario):
         assert "checkpoint=True" in scenario.client.read_result(*run)["message"]
 
 
-def read_from_a_deposed_leader(scenario):
+def read_from_a_deposed_leader(scenario, has_bug):
     cluster, network = scenario.cluster, scenario.cluster.network
     run = scenario.submit_graph(Graph([Task([]), Task([0], barrier="never")]))
     scenario.wait_for_commits(run, 1)
@@ -169,11 +174,11 @@ def read_from_a_deposed_leader(scenario):
         ):
             assert "error" not in client.cancel_run(*run)
         reader.start()  # Its connection still leads to the deposed leader.
-        reader.join(OBSERVATION_TIMEOUT_S)
+        reader.join(get_observation_timeout(has_bug))
     reader.join()
 
 
-def restart_an_empty_and_an_outdated_replica(scenario):
+def restart_an_empty_and_an_outdated_replica(scenario, has_bug):
     cluster = scenario.cluster
     outdated, empty, current = cluster.list_replicas()
     scenario.wait_for_run(scenario.submit_graph(Graph([Task([])])))
@@ -183,7 +188,7 @@ def restart_an_empty_and_an_outdated_replica(scenario):
     shutil.rmtree(cluster.get_directory(empty))
     cluster.start_nodes([outdated, empty])
     cluster.wait_until_ready([outdated, empty])
-    deadline = time.monotonic() + OBSERVATION_TIMEOUT_S
+    deadline = time.monotonic() + get_observation_timeout(has_bug)
     config = cluster.load_config()
     wait_until(lambda: find_leaders(probe_replicas(config)) or time.monotonic() > deadline)
     cluster.start_nodes([current])
@@ -239,7 +244,7 @@ def test_checker_reports_only_the_seeded_bug(
         patches=scenario_patches + ([bug] if has_bug else []),
         uses_network=run_scenario is read_from_a_deposed_leader,
     )
-    run_scenario(scenario)
+    run_scenario(scenario, has_bug)
     if has_bug:
         report = scenario.build_report()
         assert promise in report.violations, str(report)

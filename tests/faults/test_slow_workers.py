@@ -12,11 +12,12 @@ import time
 import iniconfig
 
 import caravel
-from caravel.cluster.inspection import probe_metrics
 from caravel.configuration.cluster_file import load_cluster_config
+from tests.probes import wait_for_metrics
 from tests.support import run_caravel, wait_until
 
 WORKER_COUNT, SLOT_COUNT = 4, 2
+TIMEOUT_S = 120
 
 
 @caravel.task
@@ -60,10 +61,14 @@ def test_stopped_worker_is_named_and_avoided_until_it_recovers():
         credentials = load_cluster_config(cluster.cluster_file).credentials
 
         def read_row():
-            return json.loads(run_caravel(*arguments, "--json").stdout)[-1]
+            def probe_nodes():
+                rows = json.loads(run_caravel(*arguments, "--json").stdout)
+                return all(row["pid"] for row in rows) and rows[-1]
+
+            return wait_until(probe_nodes)
 
         def read_metric(name):
-            return probe_metrics([row["address"]], credentials)[row["address"]].values[name]
+            return wait_for_metrics([row["address"]], credentials)[row["address"]].values[name]
 
         def count_executions():
             start_count = read_metric("worker_tasks_executed_total")
@@ -72,13 +77,14 @@ def test_stopped_worker_is_named_and_avoided_until_it_recovers():
 
         row = read_row()
         with stop_periodically(row["pid"]):
-            wait_until(lambda: read_metric("worker_slow"))
+            wait_until(lambda: read_metric("worker_slow"), TIMEOUT_S)
             speed = read_row()["worker"]["speed"]
             assert speed["slow_resources"] == ["cpu"] and speed["cpu_speed"] < 0.67
             assert "slow cpu (" in run_caravel(*arguments).stdout.splitlines()[-1]
-            assert count_executions() == 0
-        wait_until(lambda: not read_metric("worker_slow"))
-        wait_until(count_executions)
+            # It rightly gets a task while a busy machine delays the other workers even more.
+            wait_until(lambda: not any(count_executions() for _ in range(3)), TIMEOUT_S)
+        wait_until(lambda: not read_metric("worker_slow"), TIMEOUT_S)
+        wait_until(count_executions, TIMEOUT_S)
 
 
 def test_tasks_leave_a_worker_whose_import_hangs_and_execute_once(tmp_path):

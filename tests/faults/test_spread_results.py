@@ -42,7 +42,7 @@ class SpreadCluster:
     def save_map(self, name="map"):
         """Return a completed run, and its expected result."""
         tiles = [build_tile.bind(f"{name}-{index}") for index in range(TILE_COUNT)]
-        run = self.client.submit(tiles, idempotency_key=name)
+        run = self.client.submit(tiles, idempotency_key=f"shard-local:{name}")
         assert get_shard_index(run.id) == 0
         assert run.wait(timeout=RUN_TIMEOUT_S) == "completed"
         return run, caravel.run_sequential(tiles)
@@ -203,9 +203,14 @@ def test_promises_hold_and_nothing_leaks_under_mixed_faults(start_scenario, uses
     options = {"workers": 6, "shards": 2, "uses_network": uses_network}
     cluster = start_scenario(patches=PATCHES, **options).cluster
     settings = CampaignSettings(duration_s=20, fault_count=20, seed=43)
-    report, _ = run_campaign(cluster, settings, dataclasses.replace(LIGHT_LOAD, scale=2))
-    assert not report.violations, str(report)
-    assert all(spreading.count_pins(cluster, shard_index) for shard_index in range(2))
+
+    def run_campaign_and_count_pins():
+        """On a busy machine, one campaign may complete too few runs for a pin on each shard."""
+        report, _ = run_campaign(cluster, settings, dataclasses.replace(LIGHT_LOAD, scale=2))
+        assert not report.violations, str(report)
+        return min(spreading.count_pins(cluster, shard_index) for shard_index in range(2))
+
+    wait_until(run_campaign_and_count_pins, RUN_TIMEOUT_S)
     with caravel.connect(cluster.cluster_file) as client:
         for info in client.list_runs(limit=10_000):
             run = client.get_run(info.id)

@@ -27,7 +27,7 @@ def build_mosaic(seed):
 class StripedCluster(spread_tests.SpreadCluster):
     def save_map(self, name="map"):
         mosaics = [build_mosaic.bind(f"{name}-{index}") for index in range(2)]
-        run = self.client.submit(mosaics, idempotency_key=name)
+        run = self.client.submit(mosaics, idempotency_key=f"shard-local:{name}")
         assert get_shard_index(run.id) == 0
         assert run.wait(timeout=RUN_TIMEOUT_S) == "completed"
         assert len(self.list_blobs()) >= 2 * STRIPE_COUNT

@@ -133,7 +133,7 @@ def test_task_that_kills_its_workers_fails_only_its_own_run(start_scenario):
 
 @pytest.mark.parametrize("method", ["drain", "SIGTERM"])
 def test_draining_every_worker_in_turn_recomputes_nothing(start_scenario, method):
-    scenario = start_scenario()
+    scenario = start_scenario(patches=[patches.extend_silence_limit])
     cluster = scenario.cluster
     # The outputs of this run stay unread until every worker has been replaced.
     sources = [Task([], size) for size in [700, 40_000, 150_000, 2_000_000] * 3]
@@ -167,7 +167,7 @@ def test_full_payloads_under_a_tight_memory_limit(start_scenario, fault):
 
 
 def test_draining_workers_find_the_only_worker_that_is_not_draining(start_scenario):
-    scenario = start_scenario(workers=20)
+    scenario = start_scenario(workers=20, patches=[patches.extend_silence_limit])
     cluster = scenario.cluster
     inputs = [Task([], 6_000) for _ in range(300)] + [Task([0], barrier="last")]
     run = scenario.submit_graph(Graph([*inputs, Task(list(range(len(inputs))))]))

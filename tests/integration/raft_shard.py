@@ -43,6 +43,7 @@ class RaftShard:
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
+            start_new_session=True,  # Linux divides the CPU time among sessions.
         )
 
     def kill_replica(self, index):

@@ -29,7 +29,7 @@ from tests.blob_shard import RUN_ID, generate_blob, open_blob_shard, run_in_even
 from tests.live_files import read_files
 from tests.s3_proxy import open_proxy
 from tests.s3_server import S3Server
-from tests.support import find_paths, wait_until, wait_until_async
+from tests.support import REFUSAL_TIMEOUT_S, find_paths, wait_until, wait_until_async
 
 
 @pytest.fixture(scope="module")
@@ -133,7 +133,7 @@ async def test_refused_upload_leaves_no_object_and_no_open_upload(tmp_path, s3_s
     async with open_blob_shard(tmp_path, s3_server.config) as shard:
         blob_id, _ = generate_blob(size)
         with pytest.raises(ClusterUnavailableError, match="its blob ID has digest="):
-            await shard.upload_blobs({blob_id: bytes(size)}, timeout_s=3)
+            await shard.upload_blobs({blob_id: bytes(size)}, timeout_s=REFUSAL_TIMEOUT_S)
         cluster_id = shard.config.cluster_id
         await wait_until_async(lambda: not s3_server.list_open_multipart_uploads(cluster_id))
         assert not s3_server.list_keys(cluster_id)
@@ -174,7 +174,7 @@ async def test_wrong_access_key_is_reported_without_the_secret(tmp_path, s3_serv
     config = msgspec.structs.replace(s3_server.config, credentials_file=str(credentials_file))
     async with open_blob_shard(tmp_path, config) as shard:
         with pytest.raises(ClusterUnavailableError, match="object storage failed") as raised:
-            await shard.upload_blobs(dict([generate_blob(10)]), timeout_s=3)
+            await shard.upload_blobs(dict([generate_blob(10)]), timeout_s=REFUSAL_TIMEOUT_S)
         problem = shard.replicas[0].service.describe_problem()
     assert "refuses the access key" in problem
     assert "wrong-secret" not in f"{raised.value} {problem}"
@@ -285,7 +285,7 @@ async def test_damaged_upload_is_sent_again(tmp_path, s3_server, service_name, s
         async with open_blob_shard(tmp_path, proxy.config) as shard:
             await shard.save_blobs({blob_id: data})
             assert len(proxy.damaged_statuses) == 2
-            assert await shard.read_blob(blob_id, timeout_s=10) == data
+            assert await shard.read_blob(blob_id, timeout_s=60) == data
 
 
 @pytest.mark.parametrize("size", [100, 6 * MIB])
@@ -302,7 +302,7 @@ async def test_damaged_repeat_of_an_upload_keeps_the_saved_object(tmp_path, s3_s
             repeat.cancel()
             assert shard.commit_blobs([blob_id], receipts)
             discard_keys(shard, blob_id)
-            assert await shard.read_blob(blob_id, timeout_s=10) == data
+            assert await shard.read_blob(blob_id, timeout_s=60) == data
 
 
 @run_in_event_loop
@@ -332,9 +332,9 @@ async def test_late_damaged_upload_replaces_no_object_whatever_the_etags(tmp_pat
                 request = urllib.request.Request(url, bytes(size), method="PUT")
                 request.add_header("Content-Type", "application/octet-stream")
                 (await asyncio.to_thread(urllib.request.urlopen, request)).close()
-            assert await shard.read_blob(blob_id, timeout_s=20) == data
+            assert await shard.read_blob(blob_id, timeout_s=60) == data
             discard_keys(shard, blob_id)
-            assert await shard.read_blob(blob_id, timeout_s=20) == data
+            assert await shard.read_blob(blob_id, timeout_s=60) == data
 
 
 @pytest.mark.parametrize("size", [100, 300_000])

@@ -36,7 +36,7 @@ from tests.blob_shard import (
     run_in_event_loop,
 )
 from tests.live_files import glob_paths
-from tests.support import wait_until_async
+from tests.support import REFUSAL_TIMEOUT_S, wait_until_async
 
 LARGE_SIZE = 20 * BLOB_CHUNK_SIZE + 7
 
@@ -129,7 +129,7 @@ async def test_upload_fails_without_a_majority(tmp_path):
         for replica in shard.replicas[1:]:
             replica.nonce += 1  # Restarted, and the log does not have the new nonce yet.
         with pytest.raises(ClusterUnavailableError, match="still catching up"):
-            await shard.upload_blobs(dict([generate_blob(10)]), timeout_s=2)
+            await shard.upload_blobs(dict([generate_blob(10)]), timeout_s=REFUSAL_TIMEOUT_S)
 
 
 @run_in_event_loop
@@ -149,7 +149,7 @@ async def test_data_that_differs_from_its_id_is_refused(tmp_path, size):
     async with open_blob_shard(tmp_path) as shard:
         blob_id, _ = generate_blob(size)
         with pytest.raises(ClusterUnavailableError, match="its blob ID has digest="):
-            await shard.upload_blobs({blob_id: bytes(size)}, timeout_s=2)
+            await shard.upload_blobs({blob_id: bytes(size)}, timeout_s=REFUSAL_TIMEOUT_S)
         assert shard.count_copies(blob_id) == 0
 
 
@@ -160,7 +160,7 @@ async def test_full_disk_refuses_uploads_but_reads_and_deletes(tmp_path, monkeyp
         usage = shutil.disk_usage(tmp_path)._replace(free=1000)
         monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
         with pytest.raises(ClusterUnavailableError, match=r"disk is full.*caravel delete"):
-            await shard.upload_blobs(dict([generate_blob(LARGE_SIZE)]), timeout_s=2)
+            await shard.upload_blobs(dict([generate_blob(LARGE_SIZE)]), timeout_s=REFUSAL_TIMEOUT_S)
         assert await shard.read_blob(blob_id) == data
         shard.release_blobs([blob_id])
         await wait_until_async(lambda: shard.count_copies(blob_id) == 0)
@@ -413,7 +413,7 @@ async def test_user_uploads_literals_but_no_outputs(tmp_path, size):
         client = BlobClient([shard.addresses], issue_credentials(shard.config.credentials, "ada"))
         assert await client.upload_blobs(0, {compute_content_blob_id(data): data}, timeout_s=30)
         with pytest.raises(ClusterUnavailableError, match="only code and literals"):
-            await client.upload_blobs(0, {output_blob_id: data}, timeout_s=2)
+            await client.upload_blobs(0, {output_blob_id: data}, timeout_s=REFUSAL_TIMEOUT_S)
         client.close()
 
 

@@ -1,16 +1,14 @@
 """With default settings, a large result is saved on all shards and behaves like any other."""
 
 import hashlib
-import os
 import random
 from pathlib import Path
-from unittest import mock
 
 import pytest
 
 import caravel
 from caravel.protocol.identifiers import get_shard_index
-from tests.faults.harness.patches import build_patch_environment
+from tests.faults.harness.patches import start_patched_cluster
 from tests.faults.harness.spreading import collect_orphan_blobs_soon, list_output_blobs
 from tests.support import wait_until
 
@@ -21,12 +19,8 @@ TIMEOUT_S = 120
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    patches = [collect_orphan_blobs_soon]
-    with mock.patch.dict(
-        os.environ, build_patch_environment(tmp_path_factory.mktemp("faults"), patches)
-    ):
-        local_cluster = caravel.LocalCluster(workers=2, slots=2, shards=3)
-    with local_cluster:
+    directory, patches = tmp_path_factory.mktemp("faults"), [collect_orphan_blobs_soon]
+    with start_patched_cluster(directory, patches, workers=2, slots=2, shards=3) as local_cluster:
         yield local_cluster
 
 
@@ -91,7 +85,7 @@ def test_runs_of_any_shard_keep_the_outputs_that_they_take(cluster, client):
     outputs = [source.get_output(index) for index in range(TILE_COUNT)]
     runs = [
         client.submit(outputs),
-        client.submit(outputs, idempotency_key="copy"),
+        client.submit(outputs, idempotency_key="shard-local:copy"),
         client.submit(bind_tiles(), reuse=source),
     ]
     assert get_shard_index(runs[0].id) != get_shard_index(runs[1].id)
@@ -143,7 +137,7 @@ def test_runs_of_any_shard_keep_the_striped_output_that_they_take(client):
     assert source.wait(timeout=TIMEOUT_S) == "completed"
     runs = [
         client.submit([source.get_output(0)]),
-        client.submit([source.get_output(0)], idempotency_key="striped-copy"),
+        client.submit([source.get_output(0)], idempotency_key="shard-local:striped-copy"),
         client.submit([mosaic], reuse=source),
     ]
     assert get_shard_index(runs[0].id) != get_shard_index(runs[1].id)

@@ -17,6 +17,7 @@ from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.errors import RunFailedError
 from caravel.protocol.identifiers import get_worker_address
 from caravel.protocol.limits import GIB, KIB, MIB
+from tests.faults.harness.patches import extend_silence_limit, start_patched_cluster
 from tests.probes import wait_for_metrics
 from tests.support import find_paths, wait_until
 
@@ -53,9 +54,15 @@ def raise_error(_):
 
 
 @contextlib.contextmanager
-def start_cluster(**options):
-    with caravel.LocalCluster(**options) as cluster, cluster.connect() as client:
+def start_cluster(patch_functions=(), **options):
+    cluster = start_patched_cluster("", patch_functions, **options)
+    with cluster, cluster.connect() as client:
         yield cluster, client
+
+
+def start_faultless_cluster(**options):
+    """A false suspicion would move and repeat tasks, which changes the byte counts."""
+    return start_cluster([extend_silence_limit], **options)
 
 
 def list_workers(cluster):
@@ -86,7 +93,7 @@ def test_chain_sends_and_spills_nothing():
     node = create_array.bind(size, 0)
     for _ in range(20):
         node = increment_array.bind(node)
-    with start_cluster(workers=3, slots=2, memory_limit=300 * MIB) as (cluster, client):
+    with start_faultless_cluster(workers=3, slots=2, memory_limit=300 * MIB) as (cluster, client):
         assert client.submit(sum_elements.bind([node])).result(TIMEOUT_S) == 20 * size // 8
         assert sum_metric(cluster, "sent_bytes_total") == 0
         assert sum_metric(cluster, "spilled_bytes_total") == 0
@@ -97,7 +104,7 @@ def test_peak_memory_of_a_reduction_follows_the_slot_count():
     size, count = 2 * MIB, 2000
     arrays = [create_array.bind(size, index) for index in range(count)]
     total = sum_elements.bind([caravel.reduce(add_arrays, arrays, arity=4)])
-    with start_cluster(workers=2, slots=2, memory_limit=512 * MIB) as (cluster, client):
+    with start_faultless_cluster(workers=2, slots=2, memory_limit=512 * MIB) as (cluster, client):
         assert client.submit(total).result(TIMEOUT_S) == sum(range(count)) * size // 8
         # Depth-first order holds up to 4 inputs on each of 6 levels, per slot.
         assert max(read_metric(cluster, "peak_unevictable_bytes").values()) <= 2 * 4 * 6 * size
@@ -108,7 +115,10 @@ def test_peak_memory_of_a_reduction_follows_the_slot_count():
 def test_join_of_twenty_times_the_memory_limit(size):
     count = 2000
     total = sum_elements.bind([create_array.bind(size, index) for index in range(count)])
-    with start_cluster(workers=3, slots=2, memory_limit=size * count // 20) as (cluster, client):
+    with start_faultless_cluster(workers=3, slots=2, memory_limit=size * count // 20) as (
+        cluster,
+        client,
+    ):
         run = client.submit(total)
         assert run.result(TIMEOUT_S) == sum(range(count)) * size // 8
         assert not any(task.restore_count for task in run.list_tasks())
@@ -200,7 +210,7 @@ def test_shared_input_reaches_each_worker_once(tmp_path, uses_tls):
     array = create_array.bind(size, 1)
     readers = [sum_elements.bind([array], tmp_path / "barrier") for _ in range(500)]
     prepare_cluster_directory(tmp_path, uses_tls)
-    with start_cluster(workers=16, slots=2, directory=tmp_path) as (cluster, client):
+    with start_faultless_cluster(workers=16, slots=2, directory=tmp_path) as (cluster, client):
         run = client.submit(readers)
         wait_until(lambda: sum_metric(cluster, "fetches_total") >= 10)
         (tmp_path / "barrier").touch()
@@ -245,7 +255,7 @@ def test_fold_spills_nothing(size, count, duration_s):
     total = create_array.bind(size, 0, duration_s)
     for index in range(1, count):
         total = add_arrays.bind([total, create_array.bind(size, index, duration_s)])
-    with start_cluster(workers=3, slots=2, memory_limit=128 * MIB) as (cluster, client):
+    with start_faultless_cluster(workers=3, slots=2, memory_limit=128 * MIB) as (cluster, client):
         result = client.submit(sum_elements.bind([total])).result(TIMEOUT_S)
         assert result == sum(range(count)) * size // 8
         assert sum_metric(cluster, "spilled_bytes_total") == 0

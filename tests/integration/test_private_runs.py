@@ -28,7 +28,7 @@ from caravel.store.read_tokens import create_read_token
 from caravel.store_client.blobs.client import BlobClient
 from caravel.transport.credentials import issue_credentials
 from tests.integration.client_tasks import read_file, wait_for_file
-from tests.support import run_caravel
+from tests.support import REFUSAL_TIMEOUT_S, run_caravel
 
 
 @caravel.task
@@ -138,7 +138,9 @@ def test_blob_id_or_another_users_token_does_not_grant_a_read(
     assert len(asyncio.run(read_blob(owner_credentials, output_id, 60))) > 300_000
     for blob_id in (output_id, literal_id):
         with pytest.raises(caravel.CaravelError, match="no valid read_token"):
-            asyncio.run(read_blob(load_cluster_config(reader_file).credentials, blob_id, 2))
+            asyncio.run(
+                read_blob(load_cluster_config(reader_file).credentials, blob_id, REFUSAL_TIMEOUT_S)
+            )
 
 
 def test_shared_run_withholds_exceptions_and_class_definitions(owner, owner_name, reader_file):

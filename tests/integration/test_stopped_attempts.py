@@ -1,13 +1,11 @@
 """Usage and time reports count the attempts that fail, and those that their run's end stops."""
 
-import os
 import time
-from unittest import mock
 
 import pytest
 
 import caravel
-from tests.faults.harness.patches import build_patch_environment, extend_running_task_timeouts
+from tests.faults.harness.patches import extend_running_task_timeouts, start_patched_cluster
 from tests.support import wait_until
 
 TIMEOUT_S = 120
@@ -18,9 +16,8 @@ HOLD_S = 1.0
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory, patches = tmp_path_factory.mktemp("faults"), [extend_running_task_timeouts]
-    with mock.patch.dict(os.environ, build_patch_environment(directory, patches)):
-        local_cluster = caravel.LocalCluster(workers=1, slots=SLOT_COUNT, replicas=1)
-    with local_cluster:
+    options = {"workers": 1, "slots": SLOT_COUNT, "replicas": 1}
+    with start_patched_cluster(directory, patches, **options) as local_cluster:
         yield local_cluster
 
 

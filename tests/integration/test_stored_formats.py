@@ -11,6 +11,7 @@ from caravel.configuration.cluster_file import save_cluster_config
 from caravel.transport.addresses import bind_socket, join_address
 from tests.fixtures import lost_outputs
 from tests.fixtures import store_directory as fixture
+from tests.support import REFUSAL_TIMEOUT_S
 
 ARCHIVE_PATHS = sorted(fixture.ARCHIVE_DIRECTORY.glob("store-*.tar.xz"))
 LOST_OUTPUT_ARCHIVE_PATHS = sorted(fixture.ARCHIVE_DIRECTORY.glob("lost-outputs-*.tar.xz"))
@@ -65,7 +66,7 @@ def test_store_of_a_release_serves_its_results_and_finishes_its_run(client, requ
     # The archives are from Python 3.11. Runs record their version since 0.2.0.
     if sys.version_info[:2] != (3, 11) and "0.1.0" not in request.node.name:
         with pytest.raises(TimeoutError, match=r"no available worker runs Python 3\.11"):
-            unfinished_run.wait(timeout=2)
+            unfinished_run.wait(timeout=REFUSAL_TIMEOUT_S)
         return
     assert unfinished_run.result(timeout=60) == fixture.EXPECTED_RESUMED_OUTPUTS
     assert unfinished_run.list_tasks()[0].restore_count == 1

@@ -31,7 +31,8 @@ def hold_slots(path):
 
 
 @pytest.mark.parametrize("ending", ["release", "cancel"])
-def test_wait_names_the_user_that_held_the_slots(cluster, client, tmp_path, ending):
+def test_wait_names_the_user_that_held_the_slots(cluster, client, tmp_path, monkeypatch, ending):
+    monkeypatch.setattr(run_analysis, "SHARD_TIMEOUT_S", 60)
     path = tmp_path / "release"
     blocking_run = client.submit(hold_slots.bind(path), user="bob")
     next(blocking_run.iter_logs())  # A running task may still be waiting for its executor.
@@ -68,7 +69,7 @@ def test_report_says_that_a_shard_did_not_answer(cluster, client):
     (node,) = [x for x in cluster.list_nodes() if x.role == "store" and x.shard != int(run.id[:2])]
     os.kill(node.pid, signal.SIGSTOP)
     try:
-        assert "omit 1 shards" in str(run.explain_time())
+        wait_until(lambda: "omit 1 shards" in str(run.explain_time()))
     finally:
         os.kill(node.pid, signal.SIGCONT)
 

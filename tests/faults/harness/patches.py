@@ -7,11 +7,13 @@ import time
 from pathlib import Path
 from unittest.mock import patch
 
+import caravel
 from caravel.protocol.worker_messages import Delegate
 from caravel.raft import compaction, core
 from caravel.raft.directory import WalFile
 from caravel.store.blobs import collector
 from caravel.store.leader.running_tasks import RunningTaskReader
+from caravel.store.leader.silence_limit import MAX_SILENCE_TICK_COUNT, SilenceLimit
 from caravel.worker.data.download import Download
 from caravel.worker.data.server import ReaderConnection
 from caravel.worker.execution.executor_pool import ExecutorPool
@@ -34,6 +36,12 @@ def build_patch_environment(directory, patch_functions):
         "FAULT_PATCHES": " ".join(f"{item.__module__}:{item.__name__}" for item in patch_functions),
         "FAULT_DIRECTORY": str(directory),
     }
+
+
+def start_patched_cluster(directory, patch_functions, **options):
+    """Return a `LocalCluster` whose nodes apply `patch_functions`."""
+    with patch.dict(os.environ, build_patch_environment(directory, patch_functions)):
+        return caravel.LocalCluster(**options)
 
 
 def enable_failpoint(directory, failpoint, signal_number):
@@ -161,6 +169,15 @@ def buffer_unsynced_wal_writes():
 def disable_quorum_timeout():
     """A leader without a quorum never steps down, as if its clock had stopped."""
     return patch.object(core, "QUORUM_TIMEOUT_S", float("inf"))
+
+
+def extend_silence_limit():
+    """For tests without faults: a worker that a busy machine delays for 2 s repeats no task."""
+
+    def select_max_limit(limit, worker_count, is_responsive):
+        limit.tick_count = MAX_SILENCE_TICK_COUNT
+
+    return patch.object(SilenceLimit, "update_limit", select_max_limit)
 
 
 def extend_running_task_timeouts():

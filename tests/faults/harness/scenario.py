@@ -45,7 +45,10 @@ class Scenario:
         return record["status"]
 
     def wait_for_commits(self, run, commit_count):
-        wait_until(lambda: self.client.read_status(*run)["committed_count"] >= commit_count)
+        def count_commits():
+            return self.client.read_status(*run)["committed_count"]
+
+        wait_until(lambda: count_commits() >= commit_count, RUN_TIMEOUT_S)
 
     def wait_for_workers(self):
         """Wait until every worker is connected to the leader of shard 0."""
