@@ -87,10 +87,10 @@ def list_long_tasks(state: WorkerState, now: float) -> list[LocalTask]:
     return [
         task
         for task in state.slot_holders
-        # The first condition is implied by the second, and is all that a short task costs.
         if (
             task.started_at <= max_start_time
-            or task.estimate.duration_s + task.estimate.deviation_s >= MIN_REMAINING_S
+            # Without a sample, the estimate may be twice the time for which another task has run.
+            or task.estimate.duration_s >= MIN_REMAINING_S * (1 + (not task.estimate.sample_count))
         )
         and estimate_remaining_s(task, now) >= MIN_REMAINING_S
         and is_suspendable(task, now)
