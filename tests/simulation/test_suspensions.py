@@ -114,6 +114,15 @@ def test_small_run_waits(system, long_options, user, small_options):
     assert not system.counters["suspensions"]
 
 
+@pytest.mark.parametrize("delay_s", [0.1, 0.3, 0.5])
+def test_unknown_task_is_suspended_after_one_second(system, delay_s):
+    system.clock.run_for(delay_s)  # The workers' ticks then fall elsewhere in that second.
+    get_long_record = start_run(system, [[]] * 3 * SLOT_COUNT, LONG_TASK_S, "batch")
+    system.clock.run_for(0.2)
+    measure_duration_s(system, get_record := start_run(system, [[]], 0.1, "analyst"))
+    assert 1.1 < get_record().finished_at - get_long_record().submitted_at < 1.25
+
+
 def test_free_slots_are_used_before_any_task_is_suspended(system):
     fill_slots(system, SLOT_COUNT // 2)
     assert measure_duration_s(system, start_run(system, [[]] * 8, 0.5, "analyst")) < 0.7

@@ -97,6 +97,7 @@ class Dispatcher:
     def expire_states(self) -> None:
         """Keep a stalled shard or transfer from holding up the tasks of other runs."""
         state, now = self._state, self._host.get_time()
+        self._suspender.schedule_check(self._on_change)
         # More fetches would slow each other further, until their inputs fill the memory.
         can_fetch_more = not state.slot_holders or not self._runner.is_memory_scarce()
         for task, expiry_time in list(state.expiry_times.items()):

@@ -1,6 +1,6 @@
 """Keeps a free slot from a task while a clearly more urgent run is about to need it.
 
-A running task is never preempted, so a small run that gives up its slots waits at every stage.
+A short task is never suspended, so a small run that gives up its slots waits at every stage.
 """
 
 import math

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 
 from caravel.protocol.placement import SuspensionRequest
 from caravel.protocol.suspensions import is_offer_usable
+from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.inputs import InputRequests
 from caravel.worker.scheduling.quotas import QuotaThrottle
@@ -13,6 +14,7 @@ from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.suspension_policy import (
     CREDIT_MARGIN_S,
     MAX_SUSPENSION_S,
+    MIN_REMAINING_S,
     build_offer,
     build_request,
     compute_credit_s,
@@ -34,6 +36,7 @@ MAX_SUSPENDED_SLOT_FACTOR = 2  # Displaced tasks may have as many slots as the w
 # After the runner has refused to suspend a task, it is asked again with exponential backoff.
 MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 16.0
+START_SPREAD_S = 0.02  # One check covers the tasks that started within this time.
 
 
 def _count_cpus(tasks: Iterable[LocalTask]) -> int:
@@ -100,6 +103,18 @@ class Suspender:
                 self._serve_urgent_tasks(queues, long_tasks, now)
         if state.suspended_tasks:
             self._resume_tasks()
+
+    def schedule_check(self, on_change: Callable[[], None]) -> None:
+        """Call this at each tick. No event marks the time at which a running task becomes long."""
+        state, now = self._state, self._host.get_time()
+
+        def check_tasks() -> None:
+            if state.queue.first_runs and list_long_tasks(state, self._host.get_time()):
+                on_change()
+
+        delays_s = [task.started_at + MIN_REMAINING_S - now for task in state.slot_holders]
+        if delays_s := [delay_s for delay_s in delays_s if 0 < delay_s < HEARTBEAT_INTERVAL_S]:
+            self._host.call_later(min(delays_s) + START_SPREAD_S, check_tasks)
 
     def handle_result(self, task: LocalTask, is_suspended: bool) -> None:
         state, now = self._state, self._host.get_time()
