@@ -19,6 +19,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [real-payloads-on-machines](real-payloads-on-machines.md): Groups that fell apart on 91 machines, and the rate of wide joins.
 - [graph-partition](graph-partition.md): Groups from edges alone, also for two-dimensional neighborhoods.
 - [pools-and-resources](pools-and-resources.md): CPU and GPU tasks in one run, and setup functions for models.
+- [wider-windows](wider-windows.md): Windows and direct copies on machines, the causes of the slowest runs there, and the order of short fetches.
 - [slot-waits](slot-waits.md): What runs wait for, the bounds of placement and suspension, and three fixes.
 - [planned-placement](planned-placement.md): Homes, costly moves and collectors, and each one's gain.
 - [placement-under-overload](placement-under-overload.md): Moves, reservations and fairness on a busy cluster.

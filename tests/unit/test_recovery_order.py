@@ -64,6 +64,6 @@ def test_one_queued_reader_fetches_each_output_of_a_released_holder(state):
     for task_index, holder in enumerate(["w1", "w1", "w3"]):
         run.commit_task(holder, task_index)
     queue_tasks(state, run, range(3, 7))
-    runner = Mock()
+    runner = Mock(get_link_rate=lambda: 1e8)
     InputRequests(state, Mock(), runner).fetch_lost_inputs(0, ["w1"])
     assert [call.args[0].task_index for call in runner.fetch_inputs.call_args_list] == [3, 5]

@@ -13,6 +13,9 @@ from caravel.worker.scheduling.tasks import FETCHING, QUEUED, RUNNABLE, LocalRun
 # A fetch is overdue after this time plus this multiple of its expected duration.
 MIN_FETCH_EXPIRY_S = 0.5
 FETCH_EXPIRY_FACTOR = 20
+# A ready task's short fetch would otherwise wait seconds behind the inputs of a wide join.
+MAX_SHORT_FETCH_S = 0.25
+SHORT_FETCH_LEAD = 1.5  # In units of the urgency key.
 
 
 class InputRequests:
@@ -38,7 +41,7 @@ class InputRequests:
         state, run, spec = self._state, task.run, task.spec
         if run.moved_outputs:
             task.update_input_locations()
-        if self._runner.fetch_inputs(spec, run.urgency_key):
+        if self._runner.fetch_inputs(spec, self._compute_fetch_key(task)):
             self.mark_runnable(task)
         else:
             outputs = self._list_unrequested(run, get_read_inputs(spec))
@@ -46,6 +49,13 @@ class InputRequests:
             task.inputs_due_at = state.link_idle_at
             expiry_s = MIN_FETCH_EXPIRY_S + FETCH_EXPIRY_FACTOR * transfer_s
             state.set_task_state(task, FETCHING, self._host.get_time() + expiry_s)
+
+    def _compute_fetch_key(self, task: LocalTask) -> float:
+        """Requested inputs count too, since the key also applies to their open transfers."""
+        worker_id, inputs = self._state.worker_id, get_read_inputs(task.spec)
+        size = sum([output.size for output in inputs if output.holder != worker_id])
+        is_short = size <= MAX_SHORT_FETCH_S * self._runner.get_link_rate()
+        return task.run.urgency_key - (SHORT_FETCH_LEAD if is_short else 0.0)
 
     def mark_runnable(self, task: LocalTask) -> None:
         self._state.set_task_state(task, RUNNABLE)
