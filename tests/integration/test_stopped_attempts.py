@@ -21,7 +21,7 @@ def cluster(tmp_path_factory):
         yield local_cluster
 
 
-@caravel.task(retries=0)
+@caravel.task(retries=0, preemptible=False)
 def hold_slot(path, raises=False):
     wait_until(path.exists, TIMEOUT_S)
     if raises:

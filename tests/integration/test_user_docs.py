@@ -17,6 +17,7 @@ PAGE_NAMES = [README_NAME, "tutorial.md", "api.md", "cli.md", "dask.md", "dynami
 PAGE_NAMES += ["code-and-values.md", "context.md", "debugging.md", "execution.md", "memory.md"]
 PAGE_NAMES += ["gpus.md", "http-api.md", "patterns.md", "pipelines.md"]
 PAGE_NAMES += ["random-numbers.md", "reuse.md", "side-effects.md", "stalled-tasks.md"]
+PAGE_NAMES += ["suspended-tasks.md"]
 
 
 @pytest.mark.parametrize("page_name", PAGE_NAMES)

@@ -20,7 +20,7 @@ BUSY_WORKER_COUNT = 0 if IS_CONTROL else 4
 COUNT, SIZE, DURATION_S = (400, 2_000_000, 0.2) if "--large" in sys.argv else (2000, 60_000, 0.05)
 
 
-@caravel.task(cpus=SLOT_COUNT)
+@caravel.task(cpus=SLOT_COUNT, preemptible=False)
 def train_model(index):
     time.sleep(300)
 

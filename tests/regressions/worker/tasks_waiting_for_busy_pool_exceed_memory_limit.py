@@ -28,7 +28,7 @@ TASK_COUNT = 3
 MEMORY_LIMIT = 256 * MIB
 
 
-@caravel.task
+@caravel.task(preemptible=False)
 def train_model(directory):
     (directory / "is_training").touch()
     wait_until((directory / "released").exists, 300)
