@@ -2,6 +2,7 @@
 
 from caravel.protocol.client_messages import RunStatus
 from caravel.protocol.identifiers import build_output_blob_id
+from caravel.protocol.task_graph import TaskGraph
 from tests.simulation.visible_graph import VisibleGraph
 from tests.simulation.workload import Behavior
 
@@ -12,6 +13,19 @@ FAILURE_CAUSES = {
 }
 
 MAX_ISOLATED_LOSS_COUNT = 4  # From docs/reliability.md, so that the product cannot relax it.
+
+
+def _list_deferred_indices(record):
+    """Return the tasks of a large run that must not be ready until a later `AdvanceRun`."""
+    indices = set()
+    graph = TaskGraph(record.plan, record.expansions) if record.deferred_tasks else None
+    for tasks in record.deferred_tasks:
+        if tasks.input_index is None:
+            indices.update(x for x in range(tasks.start, tasks.stop) if not graph.get_inputs(x))
+        else:
+            successors = graph.get_successors(graph.get_result_index(tasks.input_index))
+            indices.update(successors[tasks.start : tasks.stop])
+    return indices
 
 
 class PromiseChecker:
@@ -75,6 +89,7 @@ class PromiseChecker:
         self._temporary_blob_ids[workload.run_id] = {
             record.outputs[index].get_blob_id(workload.run_id) for index in record.temporary_indices
         }
+        deferred_indices = _list_deferred_indices(record)
         for task_index, task in enumerate(graph.tasks):
             key, output = (workload.run_id, task_index), record.outputs[task_index]
             digest, ready_index = output and output.digest, record.ready_indices[task_index]
@@ -90,6 +105,7 @@ class PromiseChecker:
             self._digests[key], self._ready_indices[key] = digest, ready_index
             inputs = graph.resolve_indices(task.inputs)
             is_ready = all(record.outputs[index] and index not in held_indices for index in inputs)
+            is_ready &= task_index not in deferred_indices
             assert is_ready == (ready_index is not None), "P3: a join fired early or not at all"
             for index in inputs if is_ready else ():
                 self._read_digests.setdefault(

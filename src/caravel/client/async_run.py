@@ -42,7 +42,12 @@ from caravel.protocol.identifiers import (
     generate_retry_run_id,
     get_shard_index,
 )
-from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS, MAX_TABLE_BLOB_SIZE, MAX_TASK_COUNT
+from caravel.protocol.limits import (
+    MAX_CONCURRENT_OUTPUT_READS,
+    MAX_RETURNED_TASK_COUNT,
+    MAX_TABLE_BLOB_SIZE,
+    MAX_TASK_COUNT,
+)
 from caravel.protocol.pages import is_page_full
 from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
 from caravel.protocol.run_data_messages import FollowLogs, ListFailures, WatchOutputs
@@ -225,7 +230,7 @@ class AsyncRun:
         from caravel.client.replay import TaskReplay
         from caravel.client.stored_tasks import StoredTasks
 
-        validate_integer("index", index, 0, MAX_TASK_COUNT)
+        validate_integer("index", index, 0, MAX_TASK_COUNT + MAX_RETURNED_TASK_COUNT)
         replay = TaskReplay(StoredTasks(self._router, self.id, Deadline(timeout)), index)
         await replay.download_inputs()
         return replay

@@ -26,7 +26,6 @@ from caravel.graph.run_outputs import find_output_sources
 from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import (
     OrderedGraph,
-    check_limit,
     serialize_to_bytes,
 )
 from caravel.protocol import limits
@@ -36,6 +35,7 @@ from caravel.protocol.identifiers import BlobId, compute_digest
 from caravel.protocol.output_forms import ItemReaders
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.protocol.plan_packing import measure_plan_size
+from caravel.protocol.plan_validation import check_limit, check_stored_sizes
 from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.protocol.run_metadata import RunMetadata, encode_metadata
 from caravel.serialization.arguments.running_task import running_task
@@ -86,6 +86,8 @@ def compile_outputs(
         # A run has at least one task, so that task returns the empty result.
         outputs = task(return_value).bind(outputs)
         output_nodes = [outputs]
+    if len(output_nodes) > limits.MAX_OUTPUT_COUNT:  # Before the compilation takes its time.
+        check_limit("output_count", len(set(output_nodes)), limits.MAX_OUTPUT_COUNT)
     references = ReferenceCollector()
     graph = OrderedGraph(output_nodes, references)
     if copies := {
@@ -255,6 +257,7 @@ def build_plan(
         input_owner_indices=pack_indices(input_owner_indices),
         successor_owner_indices=pack_indices(successor_owner_indices),
     )
+    check_stored_sizes(plan)
     check_limit("plan_size", measure_plan_size(plan), limits.MAX_PLAN_SIZE)
     return plan
 

@@ -4,12 +4,13 @@ import datetime
 import enum
 import functools
 import inspect
+import itertools
 import numbers
 import operator
 import pathlib
 import types
 import weakref
-from collections.abc import Callable, Collection, Hashable, Iterable
+from collections.abc import Callable, Collection, Hashable, Iterable, Sized
 from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, Unpack, overload
 
 from caravel.graph.autoreload import register_autoreload_rule
@@ -20,9 +21,10 @@ from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOpti
 from caravel.graph.signatures import check_signature
 from caravel.graph.user_indexing import has_user_indexing
 from caravel.protocol.errors import GraphError
-from caravel.protocol.limits import MAX_NAME_LENGTH
+from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_TASK_COUNT
 from caravel.protocol.output_parts import MIN_HASHED_KEY_ID
 from caravel.protocol.plan import ConcurrencyLimit
+from caravel.protocol.plan_validation import check_limit
 from caravel.protocol.structs import convert_to_exact_str
 from caravel.serialization.arguments.decoder import select_shared_item
 from caravel.serialization.arguments.linking import StaleCaptureError, link_arguments
@@ -311,6 +313,8 @@ class Task(Generic[P, R_co]):
                 f"{self.name}.map cannot iterate over a node, whose length is unknown until it "
                 "has run; call map in a task that takes the node, and return the result"
             )
+        if all(isinstance(item, Sized) for item in iterables):
+            check_limit("task_count", min(map(operator.length_hint, iterables)), MAX_TASK_COUNT)
         keyword_names = tuple(map(convert_to_exact_str, shared_arguments))
         self._check_call(len(iterables) + len(keyword_names), keyword_names)
         shared_values = tuple(shared_arguments.values())
@@ -327,7 +331,7 @@ class Task(Generic[P, R_co]):
             return _link_copies(shared_values, shared_copies.copy(), binding)
 
         nodes: list[Node[R_co]] = []
-        for items in zip(*iterables, strict=False):
+        for items in itertools.islice(zip(*iterables, strict=False), MAX_TASK_COUNT + 1):
             copies, root_sets = _capture_arguments(items, dict.fromkeys(shared_roots))
             if not (nodes or is_current):
                 self.create_binding(root_sets)  # Its imports would make the capture stale.
@@ -344,6 +348,7 @@ class Task(Generic[P, R_co]):
                 arguments, binding = link_shared_arguments(binding)
                 arguments = (*copies, *arguments)
             nodes.append(Node(self, arguments, keyword_names, None, binding))
+        check_limit("task_count", len(nodes), MAX_TASK_COUNT)
         return nodes
 
     def _check_call(self, argument_count: int, keyword_names: tuple[str, ...]) -> None:

@@ -12,9 +12,12 @@ from caravel.graph.identity.calls import CallHasher
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, create_item_node, task
 from caravel.graph.traversal import OrderedGraph
+from caravel.protocol import limits
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.output_forms import ItemReaders
 from caravel.protocol.plan import ReturnedGraph
+from caravel.protocol.plan_packing import measure_plan_size
+from caravel.protocol.plan_validation import check_limit
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, serialize_environment
@@ -59,11 +62,13 @@ def serialize_returned_graph(
         return blobs.add_blob(serialize_environment(spec))
 
     graph = OrderedGraph([result_node], references, bind_input)
+    check_limit("task_count", len(graph.nodes), limits.MAX_RETURNED_TASK_COUNT)
     if item_readers is not None:
         graph.item_readers[result_node] = item_readers
     plan = build_plan(
         graph, FunctionTable(graph, references), [result_node], blobs, add_environment
     )
+    check_limit("plan_size", measure_plan_size(plan), limits.MAX_RETURNED_PLAN_SIZE)
     plan.random_seeds = task_seeder.draw_seeds()
     positions = {graph.task_indices[node]: position for position, node in input_nodes.items()}
     returned_graph = ReturnedGraph(plan, positions)

@@ -3,21 +3,28 @@
 import functools
 import itertools
 import operator
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterator
 from typing import Any
 
 from caravel.graph.item_edges import ItemEdges
-from caravel.graph.nodes import Node
+from caravel.graph.nodes import NODE_TYPES, Node
 from caravel.graph.task_order import MIN_DEPTH_DIFFERENCE, sort_deepest_first
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
-from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_NARROW_DEGREE, MAX_TASK_COUNT
+from caravel.protocol.limits import (
+    MAX_EXPANDED_EDGE_COUNT,
+    MAX_NARROW_DEGREE,
+    MAX_TASK_COUNT,
+)
 from caravel.protocol.output_forms import OUTPUT_FORMAT_VERSION, ItemReaders
+from caravel.protocol.plan_validation import check_limit
 from caravel.serialization.arguments.encoder import ArgumentEncoder, InputBinder
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value
 
 _IN_PROGRESS = -1
 _MAX_REPORTED_CYCLE_LENGTH = 10
+# From this many nodes on, a graph is counted before the rest of it is compiled.
+_MIN_COUNTED_NODE_COUNT = 100_000
 
 _get_container = operator.attrgetter("container")
 
@@ -79,7 +86,8 @@ class OrderedGraph:
 
     def _check_size(self) -> None:
         check_task_count(len(self.nodes))
-        check_limit("edge_count", sum(map(len, self.input_indices)), MAX_EDGE_COUNT)
+        edge_count = sum(map(len, self.input_indices))
+        check_limit("expanded_edge_count", edge_count, MAX_EXPANDED_EDGE_COUNT)
 
     def _replace_item_tasks(self, output_nodes: Collection[Node[Any]]) -> None:
         output_indices = {self.task_indices[node] for node in output_nodes}
@@ -119,11 +127,11 @@ class OrderedGraph:
             [new_indices[item] for item in self.input_indices[index]] for index in old_indices
         ]
 
-    def add_ancestors(self, output_nodes: Iterable[Node[Any]]) -> None:
+    def add_ancestors(self, output_nodes: Collection[Node[Any]]) -> None:
         task_indices, nodes, references = self.task_indices, self.nodes, self._references
         # A frame has a node, its call, and the unvisited inputs of the node below it.
         stack: list[tuple[Node[Any], _EncodedCall, Iterator[Node[Any]]]] = []
-        pending_nodes = iter(output_nodes)
+        pending_nodes, is_counted = iter(output_nodes), False
         while (node := next(pending_nodes, None)) is not None or stack:
             if node is None:
                 node, call, pending_nodes = stack.pop()
@@ -132,6 +140,9 @@ class OrderedGraph:
                     raise _build_cycle_error([frame[0] for frame in stack], node)
                 continue
             else:
+                if len(task_indices) >= _MIN_COUNTED_NODE_COUNT and not is_counted:
+                    _check_ancestor_count(output_nodes)
+                    is_counted = True
                 if node.container is not None and self._defers_items:
                     call = b"", (node.container,), ()
                 else:
@@ -179,15 +190,38 @@ class OrderedGraph:
         return True
 
 
+def _check_ancestor_count(output_nodes: Collection[Node[Any]]) -> None:
+    """Refuse a graph that is far too large, at a tenth of the time and memory of its compilation.
+
+    This follows only nodes and lists of nodes, and counts no item as a task.
+    """
+    visited_nodes, item_count = set[Node[Any]](), 0
+    pending_values: list[Any] = list(output_nodes)
+    while pending_values and len(visited_nodes) <= MAX_TASK_COUNT:
+        if type(value := pending_values.pop()) is list:
+            if None in (containers := set(map(_find_container, value))):
+                pending_values += value
+            else:
+                pending_values += containers
+                item_count += len(value)
+                check_limit("expanded_edge_count", item_count, MAX_EXPANDED_EDGE_COUNT)
+        elif type(value) in NODE_TYPES and value not in visited_nodes:
+            if value.key_id is None:
+                visited_nodes.add(value)
+            pending_values += value.arguments
+    if len(visited_nodes) > MAX_TASK_COUNT:
+        raise GraphTooLargeError(
+            f"the graph's task_count exceeds max_task_count={MAX_TASK_COUNT}; split it into "
+            "several runs"
+        )
+
+
+def _find_container(value: object) -> Node[Any] | None:
+    return getattr(value, "container", None)
+
+
 def check_task_count(task_count: int) -> None:
     check_limit("task_count", task_count, MAX_TASK_COUNT)
-
-
-def check_limit(name: str, value: int, limit: int) -> None:
-    if value > limit:
-        raise GraphTooLargeError(
-            f"{name}={value} exceeds max_{name}={limit}; split the graph into several runs"
-        )
 
 
 def serialize_to_bytes(

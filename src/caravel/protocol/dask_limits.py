@@ -7,7 +7,7 @@ MAX_CLIENT_READ_SIZE = 1024 * MIB
 # From both sizes on, the client concatenates a result. Each chunk is then a durable output.
 MIN_STREAMED_ARRAY_SIZE = 16 * MIB
 MIN_STREAMED_CHUNK_SIZE = 512 * KIB
-# A shuffle with more pieces has further stages. Two of them then fit in `MAX_EDGE_COUNT`.
+# A shuffle with more pieces has further stages.
 MAX_SHUFFLE_PIECE_COUNT = 750_000
 MAX_SHUFFLE_STAGE_COUNT = 5
 # A piece takes as much CPU time as a stage of a rechunk takes for this many items of an array.

@@ -6,9 +6,15 @@ GIB = 1 << 30
 
 # --- Graphs and submissions ---
 
-MAX_TASK_COUNT = 250_000
-MAX_EDGE_COUNT = 2_000_000
-MAX_PLAN_SIZE = 30 * MIB
+MAX_TASK_COUNT = 2_000_000
+MAX_OUTPUT_COUNT = 250_000  # One reply lists all outputs of a run.
+MAX_EDGE_COUNT = 8_000_000  # An edge set counts with its inputs and its readers.
+MAX_EXPANDED_EDGE_COUNT = 25_000_000  # An edge set counts with the product of those.
+MAX_PLAN_SIZE = 192 * MIB
+# Of all graphs that a run's tasks return, with a plan of up to `SEGMENT_TASK_COUNT` tasks.
+MAX_RETURNED_TASK_COUNT = 250_000
+MAX_RETURNED_EDGE_COUNT = 2_000_000
+MAX_RETURNED_PLAN_SIZE = 30 * MIB
 # The store handles a run with more tasks in slices, and makes this many ready in one log entry.
 SEGMENT_TASK_COUNT = 4096
 MAX_NAME_LENGTH = 256
@@ -69,10 +75,13 @@ MAX_RAFT_LOG_BYTES = 512 * MIB
 
 # --- Admission and requests ---
 
-# Per shard. One user can take at most half of each of the first three.
+# Per shard. One user can take at most half of each of the first four.
 MAX_ACTIVE_RUN_COUNT = 20_000
 MAX_ACTIVE_TASK_COUNT = 1_000_000
+MAX_ACTIVE_LARGE_RUN_TASK_COUNT = 2 * MAX_TASK_COUNT
 MAX_ACTIVE_PLAN_SIZE = 1 * GIB
+# A larger run counts only toward `MAX_ACTIVE_LARGE_RUN_TASK_COUNT`, so it keeps no other run out.
+MAX_ORDINARY_RUN_TASK_COUNT = 250_000
 MIN_FREE_DISK_SIZE = 1 * GIB  # Or a tenth of the file system, if that is less.
 MIN_FREE_COMMIT_DISK_SIZE = 128 * MIB  # Or a 32nd of the file system, if that is less.
 MIN_FREE_LOG_DISK_SIZE = 2 * MIB  # The history and snapshots leave this to deletions and restarts.

@@ -16,10 +16,12 @@ from caravel.protocol.time_slices import (
     iterate_in_slices,
 )
 
+_REMEDIES = {"output_count": "combine the outputs, for example with caravel.reduce"}
+
 
 def validate_plan(plan: Plan) -> None:
-    _check_limit("task_count", plan.task_count, limits.MAX_TASK_COUNT)
-    _check_limit("edge_count", len(plan.input_indices) // 4, limits.MAX_EDGE_COUNT)
+    check_limit("task_count", plan.task_count, limits.MAX_TASK_COUNT)
+    check_stored_sizes(plan)
     _require(not plan.column_sizes, "column_sizes")
     _require(len(plan.seed_positions) in (0, 4 * plan.task_count), "seed_positions")
     template_indices = _unpack_field(plan, "template_indices", len(plan.templates))
@@ -49,6 +51,12 @@ def validate_plan(plan: Plan) -> None:
             _require(is_valid and template.is_checkpoint, "templates")
 
 
+def check_stored_sizes(plan: Plan) -> None:
+    check_limit("output_count", len(plan.output_indices) // 4, limits.MAX_OUTPUT_COUNT)
+    edge_count = max(len(plan.input_indices), len(plan.successor_indices)) // 4
+    check_limit("edge_count", edge_count, limits.MAX_EDGE_COUNT)
+
+
 def _has_valid_need(template: TaskTemplate) -> bool:
     try:
         parse_pool_name(template.pool)
@@ -57,9 +65,10 @@ def _has_valid_need(template: TaskTemplate) -> bool:
         return False
 
 
-def _check_limit(name: str, value: int, limit: int) -> None:
+def check_limit(name: str, value: int, limit: int) -> None:
     if value > limit:
-        raise GraphTooLargeError(f"{name}={value} exceeds max_{name}={limit}")
+        remedy = _REMEDIES.get(name, "split the graph into several runs")
+        raise GraphTooLargeError(f"{name}={value} exceeds max_{name}={limit}; {remedy}")
 
 
 def _validate_edges(plan: Plan) -> None:
@@ -69,7 +78,8 @@ def _validate_edges(plan: Plan) -> None:
     _check_offsets(plan, "successor_offsets", len(successors))
     for name in ("input_owner_indices", "successor_owner_indices"):
         _require(len(_unpack_field(plan, name, plan.task_count)) in (0, plan.task_count), name)
-    _check_limit("edge_count", edge_count := edge_sets.count_edges(plan), limits.MAX_EDGE_COUNT)
+    edge_count = edge_sets.count_edges(plan)
+    check_limit("expanded_edge_count", edge_count, limits.MAX_EXPANDED_EDGE_COUNT)
     successor_bounds = edge_sets.get_successor_bounds(plan)
     _require(sum(edge_sets.iterate_lengths(successor_bounds)) == edge_count, "successor_indices")
     outputs = _unpack_field(plan, "output_indices", plan.task_count)

@@ -5,18 +5,24 @@ event loop does. So it needs no locks, and other code sees its changes only wher
 The same function runs without pauses when it is called directly. See journal/large-runs.md.
 """
 
-import asyncio
 import itertools
 import math
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, Generic, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
+
+if TYPE_CHECKING:  # Executors import this module, and most never need asyncio.
+    import asyncio
 
 T = TypeVar("T")
 
 SLICE_DURATION_S = 0.003
 _CHUNK_LENGTH = 256  # The items between two readings of the clock.
+
+
+class CallCancelledError(Exception):
+    """Unwinds the function of a `SlicedCall` whose outcome is no longer needed."""
 
 
 class _ThreadState(threading.local):
@@ -32,7 +38,7 @@ class SlicedCall(Generic[T]):
     def __init__(self, function: Callable[..., T], *arguments: Any) -> None:
         self.is_done = False
         self._invocation: tuple[Callable[..., T], tuple[Any, ...]] | None = function, arguments
-        self._callbacks: list[Callable[[], None]] = []
+        self._callbacks: list[Callable[[], object]] = []
         self._error: BaseException | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
         self._has_returned = self._is_cancelled = self._is_detached = False
@@ -40,6 +46,8 @@ class SlicedCall(Generic[T]):
         self._may_resume, self._has_paused = threading.Semaphore(0), threading.Semaphore(0)
 
     def start(self) -> None:
+        import asyncio
+
         self._loop = asyncio.get_running_loop()
         threading.Thread(target=self._run_thread, name="sliced-call", daemon=True).start()
         self._loop.call_soon(self._run_slice)
@@ -57,16 +65,18 @@ class SlicedCall(Generic[T]):
         return self._result
 
     async def wait(self) -> T:
+        import asyncio
+
         if not self.is_done:
             self.add_done_callback((event := asyncio.Event()).set)
             await event.wait()
         return self.finish()
 
     def cancel(self) -> None:
-        """Raise CancelledError in the function at its next pause."""
+        """Raise `CallCancelledError` in the function at its next pause."""
         self._is_cancelled = True
 
-    def add_done_callback(self, callback: Callable[[], None]) -> None:
+    def add_done_callback(self, callback: Callable[[], object]) -> None:
         self._callbacks.append(callback)
 
     def _run_slice(self) -> None:
@@ -94,7 +104,7 @@ class SlicedCall(Generic[T]):
         (function, arguments), self._invocation = self._invocation, None
         try:
             self._result = function(*arguments)
-        except (Exception, asyncio.CancelledError) as error:
+        except Exception as error:
             self._error = error
         self._has_returned = True
 
@@ -109,7 +119,7 @@ class SlicedCall(Generic[T]):
     def _wait_for_slice(self) -> None:
         self._may_resume.acquire()
         if self._is_cancelled:
-            raise asyncio.CancelledError
+            raise CallCancelledError
 
     def _pause_if_due(self) -> None:
         if time.monotonic() > self._deadline:

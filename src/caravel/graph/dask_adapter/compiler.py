@@ -44,7 +44,8 @@ from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions
 from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import check_task_count
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
-from caravel.protocol.limits import MAX_NAME_LENGTH
+from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_RETURNED_TASK_COUNT, SEGMENT_TASK_COUNT
+from caravel.protocol.plan_validation import check_limit
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.system.garbage_collection import pause_garbage_collection
 
@@ -261,6 +262,8 @@ class _GraphConverter:
         """Refuse an update in place before its first write, not when the run reaches its limit."""
         try:
             check_task_count(len(self._nodes) + self._fused_write_count)
+            returned_count = self._fused_write_count + SEGMENT_TASK_COUNT
+            check_limit("returned_task_count", returned_count, MAX_RETURNED_TASK_COUNT)
         except GraphTooLargeError:
             for options in self._write_options.values():
                 options.value = None

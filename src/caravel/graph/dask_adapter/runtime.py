@@ -26,7 +26,7 @@ from caravel.protocol.dask_limits import (
     UPDATE_TASK_NAME,
 )
 from caravel.protocol.errors import GraphError, GraphTooLargeError
-from caravel.protocol.limits import MAX_INLINE_BLOB_SIZE, MAX_TASK_COUNT
+from caravel.protocol.limits import MAX_INLINE_BLOB_SIZE, MAX_RETURNED_TASK_COUNT, MAX_TASK_COUNT
 from caravel.protocol.stored_names import keep_stored_names
 from caravel.protocol.task_warnings import TaskWarning, get_warning_class_name
 from caravel.serialization.arguments.pickler import SharedValue
@@ -73,12 +73,13 @@ def _bind_steps(*arguments: Any, options: "TaskOptions | None") -> Any:
     if options is None:
         raise GraphTooLargeError(
             "the task has read data that its Dask graph overwrites, so its write needs a task of "
-            f"its own, and those would exceed max_task_count={MAX_TASK_COUNT}; use larger chunks, "
+            f"its own, and those would exceed max_task_count={MAX_TASK_COUNT} or "
+            f"max_returned_task_count={MAX_RETURNED_TASK_COUNT}; use larger chunks, "
             "or write regions in separate runs"
         )
     from caravel.graph.nodes import Node, Task  # Most executors never need it.
 
-    # Without the padding, a small partition would count toward the run's `MAX_PLAN_SIZE`.
+    # Without the padding, a small partition would count toward the `MAX_RETURNED_PLAN_SIZE`.
     state = SharedValue((*arguments, options, bytes(MAX_INLINE_BLOB_SIZE)))
     task = Task(resume_steps, options.apply_overrides({"name": UPDATE_TASK_NAME}))
     return Node(task, (state,))

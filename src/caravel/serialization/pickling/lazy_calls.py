@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.protocol.limits import MAX_TASK_COUNT
+from caravel.protocol.limits import MAX_RETURNED_TASK_COUNT
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 
 LAZY_CALL_TYPES = frozenset({map, filter, itertools.starmap, itertools.accumulate})
@@ -22,9 +22,9 @@ def reduce_lazy_calls(iterator: Iterator[Any]) -> Any:
     if not search.has_found_bind:
         return NotImplemented
     # A value may be pickled several times, so the original must stay unconsumed.
-    items = list(itertools.islice(copy.deepcopy(iterator), MAX_TASK_COUNT + 1))
-    if len(items) > MAX_TASK_COUNT:
-        raise SerializationError(f"{iterator!r} binds more than {MAX_TASK_COUNT=} items")
+    items = list(itertools.islice(copy.deepcopy(iterator), MAX_RETURNED_TASK_COUNT + 1))
+    if len(items) > MAX_RETURNED_TASK_COUNT:
+        raise SerializationError(f"{iterator!r} binds more than {MAX_RETURNED_TASK_COUNT=} items")
     return iter, (items,)
 
 

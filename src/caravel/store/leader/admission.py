@@ -21,13 +21,20 @@ MAX_OVERCOMMIT_FACTOR = 2
 DEFAULT_CAPACITY = {
     "run_count": limits.MAX_ACTIVE_RUN_COUNT,
     "task_count": limits.MAX_ACTIVE_TASK_COUNT,
+    "large_run_task_count": limits.MAX_ACTIVE_LARGE_RUN_TASK_COUNT,
     "plan_size": limits.MAX_ACTIVE_PLAN_SIZE,
 }
 
 
 def _measure_plan(plan: Plan) -> dict[str, int]:
     plan_size = measure_plan_size(plan)
-    return {"run_count": 1, "task_count": plan.task_count, "plan_size": plan_size}
+    large_count = plan.task_count if plan.task_count > limits.MAX_ORDINARY_RUN_TASK_COUNT else 0
+    return {
+        "run_count": 1,
+        "task_count": plan.task_count - large_count,
+        "large_run_task_count": large_count,
+        "plan_size": plan_size,
+    }
 
 
 def get_min_free_size(total_size: int) -> int:
@@ -89,7 +96,10 @@ class AdmissionControl:
             needed = user_usage[resource] + usage[resource]
             # The graphs that other users' tasks have returned do not count against a light user.
             is_light = needed <= limit * LIGHT_USER_FRACTION
-            if needed > limit - total + is_light * self._total_usage[f"returned_{resource}"]:
+            if (
+                usage[resource]
+                and needed > limit - total + is_light * self._total_usage[f"returned_{resource}"]
+            ):
                 raise self._record_refusal(
                     f"unfinished runs have {resource}={total} of max_active_{resource}={limit}, "
                     f"{user_usage[resource]} of it from user={user!r}; wait for runs to finish",

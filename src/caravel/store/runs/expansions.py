@@ -101,12 +101,13 @@ def _check_needs(graph: ReturnedGraph) -> AttemptFailure | None:
 def _reserve_size(run: ActiveRun, graph: ReturnedGraph) -> AttemptFailure | None:
     """Add `graph` to the size of the run, or return the failure if that exceeds a limit."""
     record, rules, plan = run.record, run.context.rules, graph.plan
-    if not record.expansions:
+    is_plan_large = 0 < rules.segment_task_count < record.plan.task_count
+    if not (record.expansions or is_plan_large):
         record.edge_count, record.plan_size = _measure_plan(record.plan, {})
     edge_count, plan_size = _measure_plan(plan, record.plan.inline_blobs)
     task_count = len(record.outputs) + plan.task_count - len(graph.input_positions)
     for name, value, limit in (
-        ("task_count", task_count, rules.max_task_count),
+        ("task_count", task_count, rules.max_task_count + is_plan_large * record.plan.task_count),
         ("edge_count", record.edge_count + edge_count, rules.max_edge_count),
         ("plan_size", record.plan_size + plan_size, rules.max_plan_size),
     ):

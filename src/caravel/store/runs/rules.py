@@ -24,7 +24,8 @@ class ApplyRules(FrozenRecord, frozen=True):
     max_mismatched_restore_count: int
     default_retry_delay_ms: int
     max_retry_delay_ms: int
-    max_task_count: int = 0  # These three limit a run with its expansions.
+    # These three limit a run's expansions, with its plan unless that exceeds `segment_task_count`.
+    max_task_count: int = 0
     max_edge_count: int = 0
     max_plan_size: int = 0
     max_total_failure_size: int = 0
@@ -49,9 +50,9 @@ CURRENT_RULES = ApplyRules(
     max_mismatched_restore_count=limits.MAX_MISMATCHED_RESTORE_COUNT,
     default_retry_delay_ms=limits.DEFAULT_RETRY_DELAY_MS,
     max_retry_delay_ms=limits.MAX_RETRY_DELAY_MS,
-    max_task_count=limits.MAX_TASK_COUNT,
-    max_edge_count=limits.MAX_EDGE_COUNT,
-    max_plan_size=limits.MAX_PLAN_SIZE,
+    max_task_count=limits.MAX_RETURNED_TASK_COUNT,
+    max_edge_count=limits.MAX_RETURNED_EDGE_COUNT,
+    max_plan_size=limits.MAX_RETURNED_PLAN_SIZE,
     max_total_failure_size=run_data_limits.MAX_TOTAL_FAILURE_SIZE,
     min_failure_text_length=run_data_limits.MIN_FAILURE_TEXT_LENGTH,
     max_unreported_restore_ms=2000,

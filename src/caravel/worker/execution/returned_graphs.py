@@ -4,7 +4,7 @@ import msgspec
 
 from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId
-from caravel.protocol.limits import MAX_PLAN_SIZE, MIB
+from caravel.protocol.limits import MAX_RETURNED_PLAN_SIZE, MIB
 from caravel.protocol.plan import ReturnedGraph, pack_indices
 from caravel.protocol.plan_validation import validate_plan
 from caravel.protocol.tasks import TaskSpec
@@ -23,7 +23,7 @@ def decode_returned_graph(spec: TaskSpec, data: bytes | memoryview) -> ReturnedG
     plan, last_index = graph.plan, graph.plan.task_count - 1
     validate_plan(plan)
     if (
-        len(encoded_graph) > MAX_PLAN_SIZE + MIB
+        len(encoded_graph) > MAX_RETURNED_PLAN_SIZE + MIB
         or last_index < 0
         or not all(0 <= index < last_index for index in graph.input_positions)
         or plan.output_indices != pack_indices([last_index])
