@@ -15,6 +15,7 @@ from pathlib import Path
 
 from benchmarks.fleet.coordinator import ROLES, Coordinator
 from benchmarks.fleet.machine import run_machine
+from benchmarks.harness.mix_report import print_figures, summarize_continent
 from benchmarks.harness.table_figures import compute_table_figures
 from benchmarks.time_table import format_table
 from benchmarks.workloads.options import add_mix_arguments
@@ -62,6 +63,7 @@ def coordinate_measurement(options: argparse.Namespace, directory: Path) -> None
         measurement.save(options.record)
     figures = compute_table_figures(measurement)
     print(format_table({options.mix: figures}))
+    print_figures(summarize_continent(measurement.outcomes, measurement.slot_count))
     sys.exit("wrong result" in figures["errors"])
 
 

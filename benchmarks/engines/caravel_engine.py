@@ -10,6 +10,7 @@ from benchmarks.engines import EngineClient, Submission
 from benchmarks.engines.caravel_clusters import CappedCluster, LoopbackCluster, RunningCluster
 from benchmarks.harness.slot_usage import count_overlaps
 from benchmarks.harness.task_table import TaskTable
+from benchmarks.workloads.continent import ContinentWorkflow, NodeGraph
 from benchmarks.workloads.workflow import Graph, Workflow
 from caravel.client.critical_path import PathSegment, find_critical_path
 from caravel.protocol.client_messages import TaskInfo
@@ -41,7 +42,11 @@ class Client(EngineClient):
         self._is_speculative = getattr(options, "speculative", False)
 
     def submit_graph(self, graph: Graph, keys: list[Any], user: str) -> Submission:
-        run = self._client.submit_graph(graph, keys, user=user, speculative=self._is_speculative)
+        options = {"user": user, "speculative": self._is_speculative}
+        if isinstance(graph, NodeGraph):
+            run = self._client.submit([graph.bind_output()], timeout=None, **options)
+        else:
+            run = self._client.submit_graph(graph, keys, **options)
         return Submission(run.id, run.wait, run.result)
 
     def close(self) -> None:
@@ -63,6 +68,8 @@ class Client(EngineClient):
 
     def describe_run(self, run_id: str | None, workflow: Workflow) -> dict[str, Any]:
         run = self._client.get_run(run_id)
+        if isinstance(workflow, ContinentWorkflow):
+            return {"saved_duration_s": (info := run.get_info()).finished_at - info.submitted_at}
         tasks = run.list_tasks()
         edges = [(tasks[index], task) for task in tasks for index in task.inputs]
 

@@ -18,6 +18,7 @@ from typing import Any
 from benchmarks.engines import EngineClient, Submission, load_engine
 from benchmarks.harness.task_table import TaskTable
 from benchmarks.workloads.arrivals import Arrival
+from benchmarks.workloads.continent import CONTINENT_USER
 from benchmarks.workloads.mixes import MIXES
 from benchmarks.workloads.shapes import list_sinks
 from benchmarks.workloads.workflow import Graph, Workflow
@@ -167,7 +168,9 @@ def describe_runs(
         if outcome.error is None:
             details = client.describe_run(outcome.run_id, arrival.build_workflow())
             outcome.tasks, outcome.details = details.pop("tasks", None), details
-    for outcome in select_slowest_runs(outcomes, slot_count):
+    for outcome in select_slowest_runs(
+        [x for x in outcomes if x.user != CONTINENT_USER], slot_count
+    ):
         outcome.details = outcome.details | {"explanation": client.explain_run(outcome.run_id)}
     for outcome in outcomes:
         if outcome.error == "unfinished" and outcome.run_id:

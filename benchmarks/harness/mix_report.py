@@ -2,6 +2,7 @@
 
 import bisect
 import json
+import math
 from collections import Counter, defaultdict
 from typing import Any
 
@@ -10,6 +11,7 @@ from benchmarks.harness.machines import summarize_links
 from benchmarks.harness.measurement import RAMP_UP_S, Measurement
 from benchmarks.harness.slot_usage import compute_busy_fraction, summarize_slot_usage
 from benchmarks.harness.statistics import summarize_samples
+from benchmarks.workloads.continent import CONTINENT_USER, SMALL_RUN_SLOT_FRACTION
 from benchmarks.workloads.scenarios import FLOOD_USER
 
 SMALL_RUN_SIZE = 100
@@ -96,6 +98,7 @@ def summarize_outcomes(
         report["other_users_small_run_slowdown"] = summarize_slowdowns(
             [o for o in outcomes if o.user != FLOOD_USER and o.task_count <= SMALL_RUN_SIZE]
         )
+    report |= summarize_continent(outcomes, slot_count)
     report["small_run_slowdown"] = summarize_slowdowns(
         [outcome for outcome in outcomes if outcome.task_count <= SMALL_RUN_SIZE]
     )
@@ -108,6 +111,29 @@ def summarize_outcomes(
     )
     report["slowdown"] = summarize_slowdowns(outcomes)
     return report
+
+
+def summarize_continent(outcomes: list[RunOutcome], slot_count: int) -> dict[str, Any]:
+    """Its slowdown is on the slots that the small runs leave, and includes building its graph."""
+    outcome = next((item for item in outcomes if item.user == CONTINENT_USER), None)
+    if outcome is None:
+        return {}
+    bound_s = outcome.compute_lower_bound_s(round(slot_count * (1 - SMALL_RUN_SLOT_FRACTION)))
+    saved_duration_s = outcome.details.get("saved_duration_s", math.inf)
+    other_slowdowns = (
+        item.latency_s / item.compute_lower_bound_s(slot_count)
+        for item in outcomes
+        if item is not outcome
+    )
+    return {
+        "continent": {
+            "task_count": outcome.task_count,
+            "latency_s": round(outcome.latency_s, 1),
+            "slowdown": round(outcome.latency_s / bound_s, 2),
+            "slowdown_after_submission": round(saved_duration_s / bound_s, 2),
+            "other_runs_slowdown": summarize_samples(other_slowdowns),
+        }
+    }
 
 
 def sum_details(outcomes: list[RunOutcome], name: str) -> int:

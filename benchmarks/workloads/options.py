@@ -11,6 +11,7 @@ from pathlib import Path
 
 from benchmarks.workloads.arrivals import MAX_RUN_SIZE, USER_COUNT, Arrival, generate_arrivals
 from benchmarks.workloads.code_versions import assign_code_versions
+from benchmarks.workloads.continent import CONTINENT_USER
 from benchmarks.workloads.mixes import MIXES
 from benchmarks.workloads.scenarios import FLOOD_USER, SCENARIOS
 
@@ -134,6 +135,8 @@ def prepare_arrivals(
 def split_arrivals(arrivals: list[Arrival], client_count: int) -> list[list[Arrival]]:
     """Give all runs of a user to one client, except the flood, which one process cannot submit."""
     run_counts = Counter(arrival.user for arrival in arrivals if arrival.user != FLOOD_USER)
+    if CONTINENT_USER in run_counts:  # Building its graph would delay the process's other runs.
+        run_counts[CONTINENT_USER] = len(arrivals)
     client_run_counts = [0] * client_count
     client_indices = {}
     for user, run_count in run_counts.most_common():

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 
 from benchmarks.workloads import shapes
 from benchmarks.workloads.arrivals import MAX_RUN_SIZE, Arrival, generate_arrivals
+from benchmarks.workloads.continent import generate_continent
 from benchmarks.workloads.mixes import DURATION_RANGE_S, build_pipeline_workflow
 from benchmarks.workloads.shapes import Shape
 from benchmarks.workloads.workflow import Workflow
@@ -118,6 +119,7 @@ def generate_flood(
 
 SCENARIOS = {
     "flood": generate_flood,
+    "continent": generate_continent,
     "backlog": generate_backlog,
     "hot-inputs": functools.partial(generate_series, build_hot_inputs, 4.0),
     "exchange": functools.partial(generate_series, build_exchange, 2.5),
