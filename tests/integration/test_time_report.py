@@ -2,6 +2,7 @@ import json
 import os
 import signal
 import time
+from unittest.mock import patch
 
 import pytest
 
@@ -24,7 +25,7 @@ def fail_slowly():
     raise ValueError("no valid pixels")
 
 
-@caravel.task(cpus=2)
+@caravel.task(cpus=2, preemptible=False)
 def hold_slots(path):
     print("started", flush=True)
     wait_for_file(path)
@@ -130,6 +131,7 @@ def gpu_wait_reports(tmp_path_factory):
     with (
         caravel.LocalCluster(workers=1, slots=1, replicas=1) as cluster,
         cluster.connect() as client,
+        patch.object(run_analysis, "SHARD_TIMEOUT_S", 60),
     ):
         cluster.add_worker(**options["gpu"])
         blocking_runs = [
@@ -151,6 +153,6 @@ def test_wait_does_not_name_a_user_of_another_pool(gpu_wait_reports):
     assert "waiting for gpu or an executor in pool='gpu'" in str(gpu_wait_reports["gpu"])
 
 
-@pytest.mark.xfail(reason="N802: a run has one pool", strict=True, raises=AssertionError)
 def test_wait_for_a_gpu_names_its_holder(gpu_wait_reports):
-    assert "bob" in str(gpu_wait_reports["gpu"])
+    assert "of 1 gpu, other runs of bob held" in str(gpu_wait_reports["gpu"])
+    assert list(gpu_wait_reports["gpu"].user_slot_counts) == ["bob"]

@@ -87,7 +87,6 @@ def test_save_with_stale_receipts_is_requested_again():
     assert SAVED not in run.record.unsaved_indices
 
 
-@pytest.mark.xfail(strict=True, reason="N801: a retry releases only unverified outputs")
 def test_retry_without_a_failure_releases_the_saved_inputs():
     run, record = build_retry_record()
     run.header = replace(run.header, run_id=generate_retry_run_id(run.header.run_id))
@@ -100,7 +99,6 @@ def test_retry_without_a_failure_releases_the_saved_inputs():
     assert not run.record.outputs[SAVED].is_stored
 
 
-@pytest.mark.xfail(strict=True, reason="N800: a saved input counts as a checkpoint")
 def test_retry_with_other_package_builds_repeats_the_saved_inputs():
     _, record = build_retry_record()
     assert not any(discard_computed_outputs(record, "numpy").outputs)

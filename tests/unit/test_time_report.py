@@ -121,7 +121,8 @@ def test_tasks_with_a_resource_are_bound_by_it_and_wait_for_it():
         "The run took 10.00 s. The least possible is 10.00 s: "
         "20.00 s of work on 2 gpu of pool='gpu'.",
         "9.00 s (90%) waiting for gpu or an executor in pool='gpu'; "
-        "meanwhile, this run held 2.0 of 2 gpu.",
+        "meanwhile, of 2 gpu, other runs of bob held 3.0, "
+        "this run held 2.0.",
     ]
 
 

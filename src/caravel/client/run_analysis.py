@@ -6,6 +6,7 @@ import dataclasses
 
 from caravel.client.critical_path import CriticalPath, find_critical_path, merge_running_tasks
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.task_demands import find_awaited_unit
 from caravel.client.time_report import TimeReport, build_time_report, select_wait_times
 from caravel.protocol.client_messages import ListWorkers, RunInfo, RunningTask, TaskInfo, WorkerInfo
 from caravel.protocol.errors import ClusterUnavailableError
@@ -30,7 +31,8 @@ async def analyze_run(
     router: ShardRouter, info: RunInfo, tasks: list[TaskInfo], running_tasks: list[RunningTask]
 ) -> RunAnalysis:
     path = await asyncio.to_thread(find_critical_path, info, tasks, running_tasks)
-    request = CountHeldSlots(info.pool, select_wait_times(path), info.id)
+    unit = find_awaited_unit(tasks, path, info.pool)
+    request = CountHeldSlots(unit.pool, select_wait_times(path), info.id, unit.resource_name or "")
     workers: list[WorkerInfo]
     shard_counts, workers = await asyncio.gather(
         _count_held_slots(router, request),

@@ -53,6 +53,7 @@ class TimeReport:
     phase_durations_s: dict[Phase, float]
     function_durations_s: dict[str, float]  # The parts of the phase `execute`, largest first.
     # The mean numbers of slots held during the phase `queue`: by this run, and by all other runs.
+    # If it waited longest for another pool or for a resource, these count that one's units.
     own_slot_count: float
     user_slot_counts: dict[str, float]
     slow_workers: list[SlowWorker]
@@ -90,6 +91,7 @@ def build_time_report(
     demands = measure_demands(tasks, info.pool, info.pool_slot_count, workers)
     own_unit, wait_times = Unit(info.pool, None), select_wait_times(path)
     slot_count = demands[own_unit].capacity
+    unit = find_awaited_unit(tasks, path, info.pool)
     function_durations_s = collections.defaultdict[str, float](float)
     worker_durations_s = collections.defaultdict[WorkerId, float](float)
     for segment in path.segments:
@@ -117,21 +119,18 @@ def build_time_report(
         slot_count,
         path.phase_durations_s,
         _sort_descending(function_durations_s),
-        demands[own_unit].compute_mean_count(wait_times),
+        demands[unit].compute_mean_count(wait_times),
         _sort_descending(user_slot_counts),
         slow_workers,
     )
     descriptions = _PHASE_DESCRIPTIONS.copy()
     if any(tasks[index].max_concurrency for index in path.task_indices):
         descriptions["queue"] = "waiting because of max_concurrency, or for a slot or an executor"
-    holders_text = _describe_slot_holders(report)
-    if (unit := find_awaited_unit(tasks, path, info.pool)) != own_unit:
+    holders_text = _describe_slot_holders(report, unit.format_count(demands[unit].capacity))
+    if unit != own_unit:
         descriptions["queue"] = (
             f"waiting for {unit.resource_name or 'a slot'} or an executor in pool={unit.pool!r}"
         )
-        held_count = demands[unit].compute_mean_count(wait_times)
-        capacity_text = unit.format_count(demands[unit].capacity)
-        holders_text = f"; meanwhile, this run held {held_count:.1f} of {capacity_text}"
         if not any(worker.pool == unit.pool for worker in workers):
             holders_text = ", which has no worker now"
     if (share := _measure_loading_share(tasks, wait_times)) >= 0.5:
@@ -261,13 +260,13 @@ def _describe_functions(report: TimeReport) -> str:
     return ": " + ", ".join(f"{name} {format_duration(duration_s)}" for name, duration_s in items)
 
 
-def _describe_slot_holders(report: TimeReport) -> str:
+def _describe_slot_holders(report: TimeReport, capacity_text: str) -> str:
     counts = {f"other runs of {user}": count for user, count in report.user_slot_counts.items()}
     counts = _sort_descending(counts | {"this run": report.own_slot_count})
     items = [(holder, count) for holder, count in counts.items() if round(count, 1)]
     if not items:
-        return f"; meanwhile, tasks held fewer than 0.1 of {report.slot_count} slots"
+        return f"; meanwhile, tasks held fewer than 0.1 of {capacity_text}"
     texts = [f"{holder} held {count:.1f}" for holder, count in items[:MAX_NAMED_COUNT]]
     if other_items := items[MAX_NAMED_COUNT:]:
         texts.append(f"all others {sum(count for _, count in other_items):.1f}")
-    return f"; meanwhile, of {report.slot_count} slots, {', '.join(texts)}"
+    return f"; meanwhile, of {capacity_text}, {', '.join(texts)}"

@@ -21,7 +21,8 @@ class ImportedOutput(Record):
     random_seed: bytes = b""
     drawn_mask: int = 0  # See `TaskOutput`.
     is_temporary: bool = False  # The completion of `run_id` would have released its blob.
-    is_optional: bool = False  # A filling store would have released it after its last reader.
+    # True if a filling store would have released it. See `RunRecord.temporary_indices`.
+    is_optional: bool | None = False
     remainder: Remainder | None = None  # Only for the run's owner and admins.
     remainder_base: bytes = b""
 

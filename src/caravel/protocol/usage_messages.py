@@ -26,6 +26,8 @@ class RunUsage(Record):
     stored_size: int = 0
     started_at: float = 0.0  # Of its first execution.
     ended_at: float = 0.0  # Of its last one.
+    # If a task has `pool` or `resources`: (pool, resource name or "" for slots, time held).
+    unit_times_s: list[tuple[str, str, float]] = []
 
 
 class UserUsage(Record):
@@ -59,6 +61,7 @@ class CountHeldSlots(Message):
     pool: str
     times: list[float]
     excluded_run_id: RunId
+    resource_name: str = ""  # If set, the units of this resource count instead of the slots.
 
 
 def merge_usage(rows: Iterable[UserUsage]) -> list[UserUsage]:

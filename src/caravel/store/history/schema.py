@@ -107,6 +107,11 @@ CREATE TABLE blob_pins (
 ) WITHOUT ROWID;
 CREATE INDEX blob_pins_mirror ON blob_pins (blob_id, pin_id, added_index, removed_index);
 CREATE INDEX blob_pins_removed ON blob_pins (removed_index) WHERE removed_index < {NEVER_INDEX};
+-- Replaces `slot_loads` for a run with `task(pool=)` or `resources`. An empty resource is slots.
+CREATE TABLE unit_loads (
+    span_exponent INTEGER, finished_at REAL, run_id TEXT, started_at REAL, user TEXT, pool TEXT,
+    slot_count REAL, resource TEXT, PRIMARY KEY (span_exponent, finished_at, run_id, pool, resource)
+) WITHOUT ROWID;
 PRAGMA user_version = 6;
 PRAGMA application_id = 6;
 COMMIT;

@@ -37,16 +37,20 @@ def convert_to_microseconds(unix_time: float) -> int:
 
 
 def add_runs(connection: sqlite3.Connection, runs: Iterable[tuple[RunInfo, RunUsage]]) -> None:
-    usage_rows, load_rows = [], []
+    usage_rows, load_rows, unit_rows = [], [], []
     for info, usage in runs:
         finished_at = info.finished_at or 0.0
         totals = usage.task_count, usage.slot_s, usage.wait_s, usage.stored_size
         usage_rows.append((convert_to_microseconds(finished_at), info.user, 1, *totals))
         if usage.slot_s and (span_s := finished_at - usage.started_at) > 0:
-            key = max(math.frexp(span_s)[1], 0), finished_at, info.id
-            load_rows.append((*key, usage.started_at, info.user, info.pool, usage.slot_s / span_s))
+            row = max(math.frexp(span_s)[1], 0), finished_at, info.id, usage.started_at, info.user
+            for pool, resource_name, time_s in usage.unit_times_s:
+                unit_rows.append((*row, pool, time_s / span_s, resource_name))
+            if not usage.unit_times_s:
+                load_rows.append((*row, info.pool, usage.slot_s / span_s))
     execute_with_rows(connection, _ADD_USAGE % "VALUES %s", usage_rows)
     execute_with_rows(connection, "INSERT INTO slot_loads VALUES %s", load_rows)
+    execute_with_rows(connection, "INSERT INTO unit_loads VALUES %s", unit_rows)
 
 
 def add_stored_sizes(connection: sqlite3.Connection, run_ids: Iterable[RunId], sign: int) -> None:
@@ -77,16 +81,19 @@ def list_held_slots(
 ) -> list[tuple[RunId, str, float]]:
     """Return each run's ID, user and mean slot count added over `query.times`, highest first."""
     # A run that was active at a time finished within its span, which bounds each range scan.
-    statement = """
-        SELECT run_id, user, total(slot_count)
-        FROM json_each(?1) AS time CROSS JOIN json_each(?2) AS exponent CROSS JOIN slot_loads
+    selection = """
+        SELECT run_id, user, slot_count
+        FROM json_each(?1) AS time CROSS JOIN json_each(?2) AS exponent CROSS JOIN %s
         WHERE span_exponent = exponent.value AND finished_at > time.value
         AND finished_at < time.value + (1 << exponent.value) AND started_at <= time.value
-        AND pool = ?3 AND run_id NOT IN (SELECT value FROM json_each(?4))
-        GROUP BY run_id ORDER BY 3 DESC, run_id"""
+        AND pool = ?3 AND run_id NOT IN (SELECT value FROM json_each(?4)) AND %s = ?5"""
+    statement = f"""
+        SELECT run_id, user, total(slot_count) FROM (
+            {selection % ("slot_loads", "''")} UNION ALL {selection % ("unit_loads", "resource")}
+        ) GROUP BY run_id ORDER BY 3 DESC, run_id"""
     times = json.dumps(list(filter(math.isfinite, query.times)))
     parameters = times, str(list(range(32))), query.pool, json.dumps(excluded_ids)
-    return connection.execute(statement, parameters).fetchall()
+    return connection.execute(statement, (*parameters, query.resource_name)).fetchall()
 
 
 def _split_period(start: int, stop: int, levels: Sequence[int]) -> Iterator[tuple[int, int, int]]:

@@ -26,7 +26,7 @@ from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import RunRecord, decode_record, is_segmented
 from caravel.store.runs.run import ActiveRun
-from caravel.store.runs.usage import compute_run_usage, count_held_slots
+from caravel.store.runs.usage import compute_run_usage, count_held_slots, count_task_units
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
 
@@ -79,15 +79,15 @@ class UsageQueries:
         runs = [
             run
             for run in self._state.table.runs.values()
-            if run.record.header.pool == query.pool
+            if any(count_task_units(x, run.record.header.pool, query) for x in run.templates)
             and run.run_id != query.excluded_run_id
             and run.record.submitted_at < max(query.times, default=0.0)
         ]
-        loads = await self._list_running_loads(query.pool, runs)
-        times = sorted(filter(math.isfinite, query.times))
+        loads = await self._list_running_loads(query, runs)
+        times = query.times = sorted(filter(math.isfinite, query.times))
         totals = defaultdict[str, float](float)
         async for record in _iterate_in_slices(run.record for run in runs):
-            held_count = await call_in_slices(is_segmented(record), count_held_slots, record, times)
+            held_count = await call_in_slices(is_segmented(record), count_held_slots, record, query)
             totals[record.header.user] += held_count
         for user, slot_count, start_time in loads:
             totals[user] += slot_count * sum(start_time <= x for x in times)
@@ -101,7 +101,7 @@ class UsageQueries:
                 remaining_size -= len(archive)
                 if archive and len(archive) <= MAX_READ_ARCHIVE_SIZE:
                     record = await call_in_slices(True, decode_record, archive)
-                    slot_count = await call_in_slices(True, count_held_slots, record, times)
+                    slot_count = await call_in_slices(True, count_held_slots, record, query)
             totals[user] += slot_count
         return {user: total / time_count for user, total in totals.items() if total}
 
@@ -111,9 +111,11 @@ class UsageQueries:
             return await self._state.history.read_detail(run_id, "archive") or b""
         return b""
 
-    async def _list_running_loads(self, pool: str, runs: list[ActiveRun]) -> list[_Load]:
+    async def _list_running_loads(
+        self, query: CountHeldSlots, runs: list[ActiveRun]
+    ) -> list[_Load]:
         """Ask a sample of the pool's workers, so that the cost does not grow with the pool."""
-        groups = self._registry.groups[pool].values() if pool in self._registry.groups else ()
+        groups = self._registry.groups.get(query.pool, {}).values()
         sessions = [session for group in groups for session in group.sessions]
         sample = random.sample(sessions, min(len(sessions), SAMPLED_WORKER_COUNT))
         worker_ids = {session.registration.worker_id for session in sample}
@@ -124,7 +126,9 @@ class UsageQueries:
         return [
             (
                 run.record.header.user,
-                run.get_template(task.index).cpu_count * len(sessions) / len(sample),
+                count_task_units(run.get_template(task.index), run.record.header.pool, query)
+                * len(sessions)
+                / len(sample),
                 task.started_at,
             )
             for run, tasks in zip(runs, run_tasks, strict=True)

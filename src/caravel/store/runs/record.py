@@ -191,7 +191,8 @@ class RunRecord(Record):
     # Reused outputs that a task will need. Each already counts as a reader of its inputs.
     expected_restore_indices: dict[int, None] = {}
     # Stored outputs that are neither checkpoints nor the run's. Its completion releases them.
-    temporary_indices: dict[int, bool] = {}  # True if only its unverified type made it stored.
+    # True if only its unverified type made it stored, False if its function asked for a checkpoint.
+    temporary_indices: dict[int, bool | None] = {}
     temporary_size: int = 0
     unsurveyed_ids: list[WorkerId] = []  # Of the latest `PlanRestores`.
     remainders: RemainderTable = msgspec.field(default_factory=RemainderTable)

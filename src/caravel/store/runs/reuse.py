@@ -40,8 +40,9 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
             continue
         _commit_reused_output(run, output, failed_record.commits[task_index])
         record.ready_indices[task_index] = failed_record.ready_indices[task_index]
-        is_optional = failed_record.temporary_indices.get(task_index)
-        if output.is_stored and output.is_unverified and is_optional is not None:
+        is_temporary = output.is_stored and task_index in failed_record.temporary_indices
+        if is_temporary and (output.is_unverified or run.context.rules.version >= 5):
+            is_optional = failed_record.temporary_indices[task_index]
             run.mark_if_temporary(task_index, output.size, is_optional)
         for input_index in run.get_inputs(task_index):
             if input_output := failed_record.outputs[input_index]:

@@ -267,7 +267,9 @@ class ActiveRun:
         if not (is_pinned or self.context.are_receipts_current(output.receipts or [], blob_ids)):
             return False
         self.context.new_blob_ids += blob_ids
-        is_optional = output.is_unverified and not output.needs_checkpoint
+        is_optional: bool | None = output.is_unverified and not output.needs_checkpoint
+        if not (is_optional or output.needs_checkpoint) and self.context.rules.version >= 5:
+            is_optional = None  # It was saved for a retry, or for a reader that cannot fetch it.
         self.mark_if_temporary(reference.task_index, output.size, is_optional)
         if self.context.rules.version >= 5:
             is_run_output = reference.task_index in self.graph.output_indices
@@ -290,7 +292,7 @@ class ActiveRun:
             add_stored_size(self.record.stored_sizes, REMAINDER_REASON, size)
             self.context.run_growths.append((self.run_id, 0, size))
 
-    def mark_if_temporary(self, task_index: int, size: int, is_optional: bool = False) -> None:
+    def mark_if_temporary(self, task_index: int, size: int, is_optional: bool | None) -> None:
         """The run's completion releases a stored output that need not be durable."""
         is_checkpoint = self.get_template(task_index).is_checkpoint
         if not (is_checkpoint or task_index in self.graph.durable_indices):

@@ -4,14 +4,16 @@ import itertools
 import math
 from array import array
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from caravel.protocol.plan import unpack_indices
+from caravel.protocol.plan import TaskTemplate, unpack_indices
 from caravel.protocol.ranges import clamp_time
 from caravel.protocol.time_slices import (
     iterate_in_slices,
 )
-from caravel.protocol.usage_messages import RunUsage
+from caravel.protocol.usage_messages import CountHeldSlots, RunUsage
+from caravel.store.runs.needs import is_mixed
 from caravel.store.runs.record import Commit, RunRecord
 
 _MAX_SLOT_S = 1e20
@@ -22,17 +24,43 @@ def get_uncommitted_slot_s(record: RunRecord) -> float:
     return clamp_time(record.uncommitted_slot_s, _MAX_SLOT_S)
 
 
-def _list_cpu_counts(record: RunRecord, pool: str | None = None) -> Sequence[int]:
-    """Return by task index its slots in `pool`, or in any pool."""
-    cpu_counts = [
-        template.cpu_count if pool in (None, template.pool or record.header.pool) else 0
-        for template in record.plan.templates
-    ]
+def count_task_units(template: TaskTemplate, run_pool: str, query: CountHeldSlots) -> int:
+    """Return how many of the slots or resource units of `query` one task holds."""
+    if (template.pool or run_pool) != query.pool:
+        return 0
+    return dict(_list_units(template)).get(query.resource_name, 0)
+
+
+def _list_units(template: TaskTemplate) -> list[tuple[str, int]]:
+    return [("", template.cpu_count), *template.resources]
+
+
+def _list_unit_times(record: RunRecord) -> list[tuple[str, str, float]]:
+    """Return `RunUsage.unit_times_s`."""
+    template_times_s = [0.0] * len(record.plan.templates)
+    template_indices = _expand_to_tasks(record, range(len(template_times_s)))
+    for index, commit in _iterate_executions(record, len(template_indices)):
+        template_times_s[template_indices[index]] += commit.duration_s
+    for item in (*record.failed_attempts, *record.stopped_attempts):
+        template_times_s[template_indices[item.task_index]] += item.duration_s
+    times_s = defaultdict[tuple[str, str], float](float)
+    for template, time_s in zip(record.plan.templates, template_times_s, strict=False):
+        for name, count in _list_units(template):
+            times_s[template.pool or record.header.pool, name] += count * time_s
+    return [(*unit, time_s) for unit, time_s in times_s.items() if time_s]
+
+
+def _list_cpu_counts(record: RunRecord) -> Sequence[int]:
+    return _expand_to_tasks(record, [template.cpu_count for template in record.plan.templates])
+
+
+def _expand_to_tasks(record: RunRecord, template_values: Sequence[int]) -> Sequence[int]:
+    """Return by task index the value of its template."""
     template_indices = itertools.chain(
         unpack_indices(record.plan.template_indices),
         (task.template_index for expansion in record.expansions for task in expansion.tasks),
     )
-    return array("I", map(cpu_counts.__getitem__, iterate_in_slices(template_indices)))
+    return array("I", map(template_values.__getitem__, iterate_in_slices(template_indices)))
 
 
 def _iterate_executions(record: RunRecord, task_count: int) -> Iterator[tuple[int, Commit]]:
@@ -43,25 +71,27 @@ def _iterate_executions(record: RunRecord, task_count: int) -> Iterator[tuple[in
             yield index, commit
 
 
-def count_held_slots(record: RunRecord, sorted_times: list[float]) -> float:
-    """Return the slots of its pool that the run's finished attempts held, over `sorted_times`."""
+def count_held_slots(record: RunRecord, query: CountHeldSlots) -> float:
+    """Return the units that the run's finished attempts held, added over the sorted times."""
 
     def count_times(start_time: float, end_time: float) -> int:
-        return bisect_left(sorted_times, end_time) - bisect_left(sorted_times, start_time)
+        return bisect_left(query.times, end_time) - bisect_left(query.times, start_time)
 
     attempts = *record.failed_attempts, *record.stopped_attempts
-    cpu_counts = _list_cpu_counts(record, record.header.pool)
+    pool, templates = record.header.pool, record.plan.templates
+    unit_counts = _expand_to_tasks(record, [count_task_units(x, pool, query) for x in templates])
     slot_count: float = sum(
-        cpu_counts[index] * count_times(commit.started_at, commit.started_at + commit.duration_s)
-        for index, commit in _iterate_executions(record, len(cpu_counts))
+        unit_counts[index] * count_times(commit.started_at, commit.started_at + commit.duration_s)
+        for index, commit in _iterate_executions(record, len(unit_counts))
     )
     slot_s = get_uncommitted_slot_s(record)
     billed_counts = _list_cpu_counts(record) if attempts else []
     for item in attempts:
-        cpu_count = cpu_counts[item.task_index]
-        slot_count += cpu_count * count_times(item.started_at, item.started_at + item.duration_s)
+        unit_count = unit_counts[item.task_index]
+        slot_count += unit_count * count_times(item.started_at, item.started_at + item.duration_s)
         slot_s -= billed_counts[item.task_index] * item.duration_s
-    if slot_s > _ROUNDING_ERROR_S:  # Of further attempts, the record has only the total.
+    # Of further attempts, the record has only the total.
+    if slot_s > _ROUNDING_ERROR_S and (query.pool, query.resource_name) == (pool, ""):
         usage = compute_run_usage(record)
         if (span_s := usage.ended_at - usage.started_at) > 0:
             slot_count += slot_s / span_s * count_times(usage.started_at, usage.ended_at)
@@ -95,4 +125,5 @@ def compute_run_usage(record: RunRecord) -> RunUsage:
     started_at = min(start_times + [started_at] * bool(task_count), default=submitted_at)
     ended_at = record.finished_at or max(entry_times.values(), default=submitted_at)
     stored_size = sum(sizes.values()) + inline_size
-    return RunUsage(task_count, slot_s, wait_s, stored_size, started_at, ended_at)
+    unit_times_s = _list_unit_times(record) if is_mixed(record.plan.templates) else []
+    return RunUsage(task_count, slot_s, wait_s, stored_size, started_at, ended_at, unit_times_s)
