@@ -38,7 +38,7 @@ def summarize_measurement(measurement: Measurement) -> dict[str, Any]:
         report |= summarize_faults(outcomes, ideal_latencies_s, start_time, measurement.fault_times)
     report |= summarize_outcomes(outcomes, ideal_latencies_s, measurement.slot_count)
     edge_size = sum(outcome.details.get("edge_size", 0) for outcome in outcomes)
-    if edge_size and measurement.counters and not report["errors"]:
+    if edge_size and measurement.counters and not (report["errors"] or "continent" in report):
         transferred_size = measurement.counters.get("received_bytes", 0)
         report["untransferred_edge_fraction"] = round(1 - transferred_size / edge_size, 3)
     for role in "worker", "store":

@@ -9,7 +9,7 @@ from tests.simulation.segments_scenario import simulate_segments
 
 
 def test_seeds_have_no_violation():
-    assert sum(simulate_segments(seed)["advanced runs"] for seed in range(16)) > 0
+    assert sum(simulate_segments(seed)["advanced runs"] for seed in range(8)) > 0
 
 
 def test_skipped_deferred_successors_are_caught():

@@ -6,6 +6,7 @@ import cProfile
 import itertools
 import pstats
 import zlib
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -13,7 +14,12 @@ from msgspec.structs import replace
 
 from caravel.protocol import time_slices
 from caravel.protocol.client_messages import DeleteRun, RunResult
-from caravel.protocol.errors import GraphError, GraphTooLargeError, InvalidArgumentError
+from caravel.protocol.errors import (
+    GraphError,
+    GraphTooLargeError,
+    InvalidArgumentError,
+    StaleReceiptsError,
+)
 from caravel.protocol.identifiers import generate_retry_run_id
 from caravel.protocol.plan_packing import measure_plan_size, pack_plan, unpack_plan
 from caravel.protocol.tasks import AttemptFailure, BlobReceipt, TaskOutput
@@ -270,3 +276,15 @@ async def test_entries_that_add_and_end_a_run_do_not_grow_with_it(shard):
         call_counts[-1] += count_calls(CancelActiveRun(run_id, "ada"))
         await shard.state.history.sync()
     assert call_counts[1] < 2 * call_counts[0]
+
+
+@run_in_event_loop
+async def test_pipeline_run_is_refused_alike_before_and_after_another_runs_archiving(shard):
+    """Its pipeline has been deleted, and only a finished run references its code."""
+    shard.apply_operation(build_add_run(FLAT_INPUTS))
+    shard.run_to_end()
+    operation = build_add_run([[]])
+    operation.header.run_id, operation.header.pipeline = f"{2:028x}", Mock()
+    assert type(shard.apply_operation(operation)) is StaleReceiptsError
+    await shard.state.history.sync()
+    assert type(shard.apply_operation(operation)) is StaleReceiptsError

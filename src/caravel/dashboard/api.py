@@ -22,7 +22,11 @@ from caravel.configuration.cluster_file import ClusterConfig
 from caravel.dashboard.monitor import ClusterMonitor
 from caravel.dashboard.run_list import read_run_page
 from caravel.dashboard.task_calls import add_task_calls
-from caravel.dashboard.timeline import build_timeline
+from caravel.dashboard.timeline import (
+    MAX_TIMELINE_TASK_COUNT,
+    build_omitted_timeline,
+    build_timeline,
+)
 from caravel.protocol.client_messages import ListRuns, LogPage, RunFailure, RunInfo, TaskLog
 from caravel.protocol.errors import ClusterUnavailableError, InvalidArgumentError
 from caravel.protocol.identifiers import get_shard_index
@@ -99,6 +103,8 @@ class DashboardApi:
 
     async def get_timeline(self, request: Request) -> Response:
         run = await self._find_run(request)
+        if (task_count := (await run.get_info()).task_count) > MAX_TIMELINE_TASK_COUNT:
+            return _build_json_response(build_omitted_timeline(task_count))
         timeline = await asyncio.to_thread(build_timeline, await run.analyze_tasks())
         rows = timeline["slowest_tasks"] + timeline["retried_tasks"]
         await add_task_calls(self._client.router, run.id, rows, REQUEST_TIMEOUT_S)

@@ -11,6 +11,7 @@ from caravel.client.trace import assign_slots
 from caravel.protocol.client_messages import TaskInfo
 from caravel.protocol.identifiers import get_worker_address
 
+MAX_TIMELINE_TASK_COUNT = 250_000
 SLOWEST_TASK_COUNT = 10
 RETRIED_TASK_COUNT = 20
 MAX_REUSED_RANGE_COUNT = 20
@@ -55,6 +56,21 @@ def build_timeline(analysis: RunAnalysis) -> dict[str, Any]:
             }
             for _, slot_index, started_at, finished_at, task in assign_slots(tasks)
         ],
+    }
+
+
+def build_omitted_timeline(task_count: int) -> dict[str, Any]:
+    """Each refresh would list every task, which takes the leader and the dashboard many seconds."""
+    finding = (
+        f"The run has {task_count:,} tasks, and the dashboard analyzes up to "
+        f"{MAX_TIMELINE_TASK_COUNT:,}. Use run.explain_time() or `caravel trace`."
+    )
+    names = "critical_task_indices", "reuse", "slowest_tasks", "retried_tasks", "executions"
+    return {
+        **{name: [] for name in names},
+        **{name: {} for name in ("phase_durations_s", "function_durations_s")},
+        **dict.fromkeys(("duration_s", "missing_shard_count", "retried_task_count"), 0),
+        "findings": [finding],
     }
 
 

@@ -287,18 +287,19 @@ class ShardState:
         context.finished_records.clear()
 
     def _start_archiving(self, record: RunRecord) -> None:
-        """The run's blobs count as those of an active run until its row in the history has them."""
+        """The run's outputs count as an active run's blobs until its history row has them."""
         max_function_count = self._context.rules.max_reported_function_count
         info, blob_counts = build_run_info(record, max_function_count), self._active_blob_counts
-        row = RunRow(
-            self._advance_change_index(), info, set(), msgspec.msgpack.encode(info), b"", b""
-        )
+        # The outcome of a pipeline's run depends on which plans' blobs are active.
+        _remove_references(blob_counts, plan_blob_ids := record.plan.stored_blob_ids)
+        index, encoded_info = self._advance_change_index(), msgspec.msgpack.encode(info)
+        row = RunRow(index, info, set(plan_blob_ids), encoded_info, b"", b"")
 
         def add_result() -> None:
             result, blob_ids = build_run_result(record, max_function_count), list_blob_ids(record)
             row.result, row.usage = msgspec.msgpack.encode(result), result.usage
             row.blob_ids = set(iterate_in_slices(blob_ids))
-            _remove_references(blob_counts, blob_ids)
+            _remove_references(blob_counts, blob_ids[len(plan_blob_ids) :])
 
         def add_archive() -> None:
             row.archive = encode_record(record)

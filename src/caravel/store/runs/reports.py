@@ -92,7 +92,7 @@ def build_partial_result(record: RunRecord, graph: TaskGraph, start: int) -> Run
 
 
 def list_blob_ids(record: RunRecord) -> list[BlobId]:
-    """Return the durable blobs that the run references."""
+    """Return the durable blobs that the run references. Those of its plan come first."""
     run_id, table = record.header.run_id, record.reuse.table if record.reuse else {}
     return [
         *record.plan.stored_blob_ids,
