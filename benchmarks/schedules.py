@@ -49,8 +49,8 @@ async def call_concurrently(function, count):
     await asyncio.gather(*(call_remaining() for _ in range(CONCURRENCY)))
 
 
-async def run_plain_graph(client):
-    assert await (await client.submit(build_graph())).result() == 1
+async def run_plain_graph(client, user=None):
+    assert await (await client.submit(build_graph(), user=user)).result() == 1
 
 
 async def run_pipeline(client):
@@ -76,22 +76,25 @@ async def measure_leader(cluster, client):
     return report
 
 
-async def measure_burst(client, count, registration_s):
-    """Make all schedules due in the same second, while another user runs small graphs."""
-    due_at = int(time.time() + 10 + 1.5 * registration_s)
+async def measure_burst(cluster, count, delay_s):
+    """Make all schedules due after this many seconds, while another user runs small graphs."""
+    client = await caravel.connect_async(cluster.cluster_file)
+    await run_plain_graph(client)
+    due_at = int(time.time() + delay_s)
     due_time = time.gmtime(due_at)
     schedule = f"{due_time.tm_sec} {due_time.tm_min} {due_time.tm_hour} * * *"
     await call_concurrently(
         lambda index: client.register_pipeline(f"p{index}", build_graph, schedule=schedule), count
     )
-    assert time.time() < due_at
+    assert time.time() < due_at, "the registrations took longer than --burst-delay"
     await asyncio.sleep(due_at - time.time())
     durations_s = []
-    while time.time() < due_at + 1 or await client.list_runs(1, status="running"):
+    last_name = max(f"p{index}" for index in range(count))  # Equal times fire in this order.
+    while not (run := (await client.get_pipeline(last_name)).last_run) or not run.status.is_final:
         for _ in range(20):
-            run = client.submit(build_graph(), user="other")
-            durations_s.append(await measure_duration((await run).result()))
-    runs = [run for run in await client.list_runs(None, name_prefix="p") if run.name != "probe"]
+            durations_s.append(await measure_duration(run_plain_graph(client, user="other")))
+    runs = await client.list_runs(None, name_prefix="p")
+    await client.close()
     assert sorted(run.name for run in runs) == sorted(f"p{index}" for index in range(count))
     return {
         "last_saved_s": max(run.submitted_at for run in runs) - due_at,
@@ -100,7 +103,7 @@ async def measure_burst(client, count, registration_s):
     }
 
 
-async def measure_cluster(cluster, count, has_burst):
+async def measure_cluster(cluster, count):
     async def register_schedule(index):
         # Each expression differs, and none is due during the measurement.
         schedule = f"{index % 60} {index // 60 % 24} {index // 1440 % 28 + 1} {month} *"
@@ -119,18 +122,19 @@ async def measure_cluster(cluster, count, has_burst):
         report["submissions_per_s"] = 2000 / await measure_duration(submissions)
         await (await client.submit_pipeline("probe")).wait()
         report["leader_cpu_ms_per_run"] = (sum(process.cpu_times()[:2]) - cpu_s) / 2
-        if has_burst:
-            report |= await measure_burst(client, count, report["register_s"])
     return report
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--count", type=int, default=10_000)
-    parser.add_argument("--burst", action="store_true", help=measure_burst.__doc__)
+    parser.add_argument("--burst-delay", type=float, help=measure_burst.__doc__)
     arguments = parser.parse_args()
     with contextlib.closing(caravel.LocalCluster(workers=2, slots=2, shards=1)) as cluster:
-        report = asyncio.run(measure_cluster(cluster, arguments.count, arguments.burst))
+        if arguments.burst_delay:
+            report = asyncio.run(measure_burst(cluster, arguments.count, arguments.burst_delay))
+        else:
+            report = asyncio.run(measure_cluster(cluster, arguments.count))
     print(json.dumps({key: round(x, 3) if type(x) is float else x for key, x in report.items()}))
 
 

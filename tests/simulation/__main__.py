@@ -14,6 +14,7 @@ from tests.simulation.lineage_scenario import simulate_lineages
 from tests.simulation.lowered_limits import simulate_lowered_limits
 from tests.simulation.pool_scenario import simulate_pools
 from tests.simulation.raft_scenario import simulate_raft
+from tests.simulation.schedule_scenario import simulate_schedules
 from tests.simulation.speculation_scenario import simulate_speculation
 from tests.simulation.stripe_scenario import simulate_stripes
 from tests.simulation.suspension_scenario import simulate_suspensions
@@ -28,6 +29,7 @@ SCENARIOS = {
     "lineages": simulate_lineages,
     "pools": simulate_pools,
     "speculation": simulate_speculation,
+    "schedules": simulate_schedules,
     "stripes": simulate_stripes,
     "suspensions": simulate_suspensions,
     "failures": simulate_allowed_failures,
