@@ -80,6 +80,7 @@ def test_metrics_and_health_cover_every_node(shell):
     wait_until(lambda: scrape_metric("caravel_worker_commit_seconds_count") == {"worker-0": 1})
     wait_until(lambda: sum(scrape_metric("caravel_store_leader_commits_total").values()) == 1)
     assert sum(scrape_metric("caravel_store_worker_writes_total").values()) > 1
+    wait_until(lambda: sorted(scrape_metric("caravel_shard_leaders").values()) == [0, 0, 1])
     free_sizes, disk_sizes = (scrape_metric(f"caravel_disk_{x}_bytes") for x in ("free", "size"))
     assert all(0 < free_sizes[name] <= disk_sizes[name] for name in nodes)
     with caravel.connect(shell.cluster_file) as client:

@@ -37,6 +37,7 @@ def test_examples_run(page_name, cluster, tmp_path):
     (tmp_path / "page.py").write_text(scripts["python"])
     environment = os.environ | {
         "CARAVEL_CLUSTER": str(cluster.cluster_file),
+        "no_proxy": "127.0.0.1",  # For curl.
         "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
     }
     for command in ([sys.executable, "page.py"], ["bash", "-euc", scripts["bash"]]):
