@@ -159,6 +159,7 @@ class Load(Message):
     # By resource: its running and queued tasks, with units in place of slots. See `project_load`.
     resource_backlogs: dict[str, list[Backlog]] | None = None
     suspension_offers: list[SuspensionOffer] = []  # See `project_suspensions`.
+    is_in_subset: bool = True  # Of the recipient's shard. Otherwise corrections come late.
 
     def estimate_slowness_cost_s(self, duration_s: float) -> float:
         """Return the extra cost of work that takes `duration_s` on the median worker."""

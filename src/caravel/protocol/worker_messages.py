@@ -127,6 +127,7 @@ class Heartbeat(Message):
     running_task_count: int = 0  # Of this shard's runs.
     busy_resources: Resources = ()
     installing_run_ids: list[RunId] = []  # Their tasks wait for an environment.
+    idle_factor: int = 1  # While idle, it sends the next one this many times later than usual.
 
 
 class Delegation(Record):
@@ -394,6 +395,7 @@ class Ownership(Message):
     # The bytes of unverified outputs that the worker may store until the next reply.
     upload_allowance: int = 0
     max_upload_request_size: int = 0  # A larger `requested_upload_size` would be refused.
+    worker_count: int = 0  # Of its pool and Python version, and with its rarest resource.
 
 
 class RequestHeartbeat(Message):

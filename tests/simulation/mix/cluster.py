@@ -19,6 +19,7 @@ from caravel.protocol.tasks import TaskOutput
 from caravel.protocol.worker_messages import Register, StoreToWorker, WorkerToStore
 from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.commands import AddRun, Batch, ClientCommand
+from caravel.store.leader.run_windows import RunWindows
 from caravel.store.leader.worker_gateway import TICK_INTERVAL_S, WorkerGateway
 from caravel.store.runs.record import RunHeader
 from caravel.store.state import ShardState
@@ -77,18 +78,23 @@ class Leader:
     """A shard whose log takes a constant time. It stands in for its own `CommandBatcher`."""
 
     def __init__(self, cluster):
-        self.queued_commands, self.held_commands = [], []
+        self.queued_commands = []
         ledger = BlobLedger(1)
         ledger.are_receipts_current = lambda *_: True
         self.state = ShardState(FakeHistory(), ledger)
+        self.windows = RunWindows(self.state.table.runs.get, self._queue_command)
+        self.add_command, self.is_closed = self.windows.add_command, False
         self.gateway = WorkerGateway(self.state, self, lambda: cluster.leaders)
         self._cluster, self._clock, self._log_indices = cluster, cluster.clock, itertools.count(1)
         self._clock.call_later(self._clock.random.random() * TICK_INTERVAL_S, self._handle_tick)
 
+    def count_commands(self):
+        return len(self.queued_commands) + self.windows.waiting_count
+
     def is_overloaded(self):
         return False
 
-    def add_command(self, command):
+    def _queue_command(self, command):
         if not self.queued_commands:
             self._clock.call_later(BATCH_INTERVAL_S, self._propose_batch)
         self.queued_commands.append(command)

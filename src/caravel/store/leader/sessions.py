@@ -29,6 +29,8 @@ MIN_PROBED_SILENCE_TICK_COUNT = 3
 MIN_CORRELATED_HOST_COUNT = 3
 CORRELATION_INTERVAL_S = 3.0
 MAX_SUBGROUP_COUNT = 256  # Per group.
+# A worker outside the shard's subset does not report at once that its spare slots are taken.
+MAX_BORROWED_LOAD_AGE_S = 0.15
 
 
 def get_minor_version(python_version: str) -> str:
@@ -84,14 +86,16 @@ class WorkerSession:
         )
 
     def set_load(self, load: Load) -> None:
+        group, was_in_subset = self.group, self.load.is_in_subset
         self.load, self.load_at = load, time.monotonic()
         if self.incoming.slot_count:
             self._extend_load(self.incoming)
-        self.group.spare_sessions.pop(self, None)
-        self.group.slow_spare_sessions.pop(self, None)
-        if self.is_available and load.has_spare_slots(1):
-            group = self.group
-            (group.slow_spare_sessions if load.is_slow else group.spare_sessions)[self] = None
+        if self.is_available:
+            if load.is_in_subset != was_in_subset:
+                group.invalidate_subset()
+            group.remove_spare_session(self)
+            if load.has_spare_slots(1):
+                group.select_spare_sessions(load)[self] = None
 
     def add_incoming_backlog(self, backlog: Backlog) -> None:
         if self.is_idle():  # It had no reason to send anything, unless it holds outputs.
@@ -102,8 +106,7 @@ class WorkerSession:
         self.incoming.work_s += backlog.work_s
         self._extend_load(backlog)
         if not self.load.has_spare_slots(1):
-            self.group.spare_sessions.pop(self, None)
-            self.group.slow_spare_sessions.pop(self, None)
+            self.group.remove_spare_session(self)
 
     def add_resource_backlog(self, resources: Resources, backlog: Backlog) -> None:
         """Count delegated tasks with `resources` until the worker's next report."""
@@ -175,15 +178,23 @@ class WorkerSession:
         )
 
 
+def _take_random_slice(sessions: list[WorkerSession], count: int) -> list[WorkerSession]:
+    start = int(random.random() * len(sessions))
+    sample = sessions[start : start + count]
+    return sample + sessions[: min(count - len(sample), start)]
+
+
 class WorkerGroup:
     """The available workers of one pool and one Python version, or those with one need."""
 
     def __init__(self) -> None:
         self.sessions: list[WorkerSession] = []  # In random order, so that a slice is a sample.
         self.slot_count = 0
-        # Those whose last report has a spare slot, with the newest report last.
+        self._subset: list[WorkerSession] | None = None  # Caches those with `Load.is_in_subset`.
+        # Those whose last report has a spare slot, with the newest report last. Each is in one.
         self.spare_sessions = OrderedDict[WorkerSession, None]()
-        self.slow_spare_sessions: dict[WorkerSession, None] = {}  # They are not among those.
+        self.slow_spare_sessions = OrderedDict[WorkerSession, None]()
+        self._borrowable_sessions = OrderedDict[WorkerSession, None]()  # Outside the subset.
         # (slot_count, memory_limit, resources) of every worker that has connected to this leader.
         self.known_capacities: set[tuple[int, int, Resources]] = set()
         self._subgroups: dict[Need, WorkerGroup] = {}  # They have no spare sessions.
@@ -191,6 +202,7 @@ class WorkerGroup:
 
     def add_session(self, session: WorkerSession) -> None:
         self.sessions.insert(random.randint(0, len(self.sessions)), session)
+        self.invalidate_subset()
         self.slot_count += session.registration.slot_count
         for name, _ in session.registration.resources:
             self._sessions_by_resource[name][session] = None
@@ -200,14 +212,38 @@ class WorkerGroup:
 
     def remove_session(self, session: WorkerSession) -> None:
         self.sessions.remove(session)
-        self.spare_sessions.pop(session, None)
-        self.slow_spare_sessions.pop(session, None)
+        self.invalidate_subset()
+        self.remove_spare_session(session)
         self.slot_count -= session.registration.slot_count
         for name, _ in session.registration.resources:
             del self._sessions_by_resource[name][session]
         for need, subgroup in self._subgroups.items():
             if session.meets_need(need):
                 subgroup.remove_session(session)
+
+    def invalidate_subset(self) -> None:
+        self._subset = None
+        for subgroup in self._subgroups.values():
+            subgroup.invalidate_subset()
+
+    def _get_subset(self) -> list[WorkerSession]:
+        if self._subset is None:
+            self._subset = [session for session in self.sessions if session.load.is_in_subset]
+        return self._subset
+
+    def select_spare_sessions(self, load: Load) -> OrderedDict[WorkerSession, None]:
+        if load.is_slow:
+            return self.slow_spare_sessions
+        return self.spare_sessions if load.is_in_subset else self._borrowable_sessions
+
+    def remove_spare_session(self, session: WorkerSession) -> None:
+        for sessions in self.spare_sessions, self.slow_spare_sessions, self._borrowable_sessions:
+            sessions.pop(session, None)
+
+    def count_similar_sessions(self, session: WorkerSession) -> int:
+        """Return `Ownership.worker_count`."""
+        peers = [self._sessions_by_resource[name] for name, _ in session.registration.resources]
+        return min(map(len, peers), default=len(self.sessions))
 
     def find_subgroup(self, need: Need) -> "WorkerGroup":
         """Return the workers that meet `need`, whose pool is this group's.
@@ -226,29 +262,45 @@ class WorkerGroup:
                     subgroup.add_session(session)
         return subgroup
 
-    def sample_fast_sessions(self, count: int) -> list[WorkerSession]:
-        """Return a sample of `count` workers, less the slow ones."""
-        return [session for session in self.sample_sessions(count) if not session.load.is_slow]
+    def sample_fast_sessions(self, count: int, min_count: int | None = None) -> list[WorkerSession]:
+        """Return a sample of up to `count` workers of the subset, less the slow ones.
+
+        If the subset has fewer than `min_count`, by default `count`, the rest is borrowed.
+        """
+        sample = _take_random_slice(self._get_subset(), count)
+        missing_count = (count if min_count is None else min_count) - len(sample)
+        if missing_count > 0 and (outside_count := len(self.sessions) - len(sample)):
+            others = self.sample_sessions(-(-missing_count * len(self.sessions) // outside_count))
+            sample = list(dict.fromkeys(sample + others))
+        return [session for session in sample if not session.load.is_slow]
 
     def sample_sessions(self, count: int) -> list[WorkerSession]:
-        sessions = self.sessions
-        start = int(random.random() * len(sessions))
-        sample = sessions[start : start + count]
-        return sample + sessions[: min(count - len(sample), start)]
+        return _take_random_slice(self.sessions, count)
 
     def list_spare_sessions(self, count: int) -> list[WorkerSession]:
-        """Return the workers that have most recently reported a spare slot."""
-        return list(itertools.islice(reversed(self.spare_sessions), count))
+        """Return those that have most recently reported a spare slot, and may still have it."""
+        sessions = list(itertools.islice(reversed(self.spare_sessions), count))
+        min_time = time.monotonic() - MAX_BORROWED_LOAD_AGE_S
+        if others := [x for x in self.list_borrowable_sessions(count) if x.load_at >= min_time]:
+            return sorted(sessions + others, key=lambda session: -session.load_at)[:count]
+        return sessions
+
+    def list_borrowable_sessions(self, count: int) -> list[WorkerSession]:
+        """Return workers outside the subset whose last report, of any age, has a spare slot."""
+        return list(itertools.islice(reversed(self._borrowable_sessions), count))
 
     def mark_sampled(self, session: WorkerSession) -> None:
         """Keep the next samples from having the same slot. An idle worker sends no new report."""
-        if self.spare_sessions.pop(session, False) is None and session.is_idle():
-            self.spare_sessions[session] = None
-            self.spare_sessions.move_to_end(session, last=False)
+        sessions = self.select_spare_sessions(session.load)
+        if session in sessions and not session.load.is_slow:
+            if session.is_idle():
+                sessions.move_to_end(session, last=False)
+            else:
+                del sessions[session]
 
     def choose_session(self) -> WorkerSession:
         """Of two random workers, prefer one that is not slow, then the more recently heard."""
-        sessions = random.choices(self.sessions, k=2)
+        sessions = random.choices(self._get_subset() or self.sessions, k=2)
         sessions = [session for session in sessions if not session.is_probed] or (
             [item for item in self.sample_sessions(len(self.sessions)) if not item.is_probed][:2]
             or sessions

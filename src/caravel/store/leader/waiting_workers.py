@@ -19,6 +19,8 @@ from caravel.store.leader.sessions import WorkerGroup, WorkerSession
 # Tasks that would wait longer may move to a slow worker, so a large batch uses all capacity. In a
 # short overload slow workers are the only idle ones, and would get the tasks that end a run.
 MAX_WAIT_FOR_FAST_WORKER_S = 5.0
+# Tasks that would wait longer may move to a worker outside the subset, whose load may be outdated.
+MAX_WAIT_FOR_SUBSET_S = 3.0
 
 
 def _project_load(load: Load, request: MoveRequest) -> Load:
@@ -47,6 +49,8 @@ class WaitingWorkers:
                 peers += itertools.islice(session.group.slow_spare_sessions, LOAD_SAMPLE_SIZE)
             if not was_waiting:  # Later reports of these peers are compared as they arrive.
                 peers += session.group.sample_fast_sessions(LOAD_SAMPLE_SIZE)
+            if request.max_wait_s > MAX_WAIT_FOR_SUBSET_S:
+                peers += session.group.list_borrowable_sessions(LOAD_SAMPLE_SIZE)
             if not self._send_peers(session, request, peers):
                 self._add_request(heap, session, request)
 

@@ -457,6 +457,7 @@ class WorkerGateway:
         ownership = build_ownership(self._state, self.hints, self.registry, session)
         peer_count = len(session.group.sessions) - session.is_available + len(ownership.loads)
         ownership.has_peers = bool(peer_count or self.registry.previous_worker_count)
+        ownership.worker_count = session.group.count_similar_sessions(session)
         if session.heartbeat.is_draining and self._tick_count < self._last_peer_return_tick:
             ownership.has_peers = True
         ownership.upload_allowance, ownership.max_upload_request_size = (
@@ -485,7 +486,8 @@ class WorkerGateway:
                 limit.record_silence(worker_id, overdue_tick_count)
                 if not session.is_probed:
                     late_ids.append(worker_id)
-            if overdue_tick_count >= limit.tick_count or tick_count >= IDLE_SILENCE_TICK_COUNT:
+            max_idle_tick_count = IDLE_SILENCE_TICK_COUNT * session.heartbeat.idle_factor
+            if overdue_tick_count >= limit.tick_count or tick_count >= max_idle_tick_count:
                 self.suspicion_count += 1
                 self._last_peer_return_tick = self._tick_count + PEER_RETURN_TICK_COUNT
                 session.is_suspected = True

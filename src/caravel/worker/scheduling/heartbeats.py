@@ -53,6 +53,7 @@ class _ShardState:
     has_extra_heartbeat: bool = False
     is_drained: bool = False
     peer_return_deadline: float = -math.inf  # Until then, the leader may lack idle workers.
+    idle_factor: int = 1  # Of the last heartbeat.
     sent_count: int = 0  # Of the heartbeats to all shards, up to this shard's last.
 
 
@@ -90,6 +91,7 @@ class HeartbeatExchange:
     def handle_connect(self, shard_index: int) -> None:
         """The caller sends the connection's first heartbeat, after all repeated commands."""
         self._state.set_shard_suspended(shard_index, True)
+        self._loads.add_shard(shard_index)
         previous = self._shards.get(shard_index) or _ShardState()
         deadline = previous.peer_return_deadline
         has_unanswered_message = previous.is_awaiting_reply or self._commands.pending
@@ -157,7 +159,7 @@ class HeartbeatExchange:
                     and state.task_counts[index]
                 )
                 or state.is_draining
-                or age_s > IDLE_HEARTBEAT_INTERVAL_S
+                or age_s > IDLE_HEARTBEAT_INTERVAL_S * shard.idle_factor
                 or (shard.has_stale_report and not state.runs)
             ):
                 self.send_heartbeat(index)
@@ -217,6 +219,8 @@ class HeartbeatExchange:
             running_task_count=sum([x.run.shard_index == shard_index for x in state.slot_holders]),
             busy_resources=state.resources.list_busy_resources(),
         )
+        shard.idle_factor = self._loads.subsets.compute_idle_factor(shard_index)
+        heartbeat.idle_factor = shard.idle_factor
         for _, spec, _ in self._confirmations:
             if get_shard_index(spec.run_id) == shard_index:
                 heartbeat.checked_tasks.setdefault(spec.run_id, []).append(spec.task_index)
@@ -254,6 +258,7 @@ class HeartbeatExchange:
         state.upload_allowances[shard_index] = ownership.upload_allowance
         state.max_upload_request_sizes[shard_index] = ownership.max_upload_request_size
         state.has_peers = ownership.has_peers
+        self._loads.update_subsets(shard_index, ownership.worker_count)
         for run_id in ownership.finished_run_ids:
             if run := state.runs.get(run_id):
                 self._runner.release_run(run_id)

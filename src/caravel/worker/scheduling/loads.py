@@ -10,12 +10,13 @@ from caravel.protocol.slot_times import MOVE_LATENCY_S
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.reservations import list_reservation_ends
 from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.subsets import SubsetMembership
 from caravel.worker.scheduling.suspension_policy import estimate_remaining_s, list_offers
 from caravel.worker.scheduling.tasks import REPORTING, RESERVING
 
 MIN_REPORT_INTERVAL_S = 0.01
 MOVE_CHECK_INTERVAL_S = 0.05
-# A correction may go to every shard, so it waits this long per shard for a commit to carry it.
+# A correction may go to each of its subsets, so it waits this long per subset for a commit.
 CORRECTION_DELAY_PER_SHARD_S = 0.02
 MIN_ANNOUNCED_BACKLOG_S = 0.5
 
@@ -123,6 +124,7 @@ class LoadReporter:
         get_link_rate: Callable[[], float],
         build_move_request: Callable[[Load, int], MoveRequest | None],
     ) -> None:
+        self.subsets = SubsetMembership(state.worker_id)
         self._build_move_request = build_move_request
         # By shard index: the urgency key and the expiry time of the last request or check.
         self._move_requests: dict[int, tuple[float, float]] = {}
@@ -132,21 +134,35 @@ class LoadReporter:
         self._announced_backlog = 0.0, 0  # `link_idle_at` and `Load.expected_size`.
         self._report_times: dict[int, float] = {}  # By shard index, as is `_reported_counts`.
         self._reported_counts: dict[int, int] = {}
+        self._steady_count: int | None = None  # The spare slots, if unchanged since the last tick.
         self._has_timer = self._has_move_timer = False
         self._announced_offer_key = -math.inf
 
     def send_load(self, shard_index: int) -> None:
         self._send_report(shard_index, self._build_report(shard_index))
 
+    def add_shard(self, shard_index: int) -> None:
+        """Until a new leader has counted the workers, this one is in its subset."""
+        self._reported_counts.pop(shard_index, None)
+        self.update_subsets(shard_index, 0)
+        self._reported_counts[shard_index] = self._count_spare_slots()
+        self._report_times[shard_index] = 0.0
+
+    def update_subsets(self, shard_index: int, worker_count: int) -> None:
+        for index in self.subsets.set_worker_count(shard_index, worker_count):
+            if index in self._reported_counts:
+                self.send_load(index)
+
     def announce_link_backlog(self) -> None:
-        """Tell every shard of a long collection, or their joins would choose the same fast link."""
+        """Report a long collection, or other shards' joins would choose the same fast link."""
         state, now = self._state, self._host.get_time()
         idle_at, size = self._announced_backlog
         growth_s = (state.collections.uncommitted_size - size) / self._get_link_rate()
         if growth_s + max(state.link_idle_at, now) - max(idle_at, now) > MIN_ANNOUNCED_BACKLOG_S:
             self._announced_backlog = state.link_idle_at, state.collections.uncommitted_size
             for shard_index in self._reported_counts:
-                self.send_load(shard_index)
+                if shard_index in self.subsets.shard_indices or state.runs_by_shard[shard_index]:
+                    self.send_load(shard_index)
         elif not state.collections.uncommitted_size:
             self._announced_backlog = (state.link_idle_at if size else idle_at), 0
 
@@ -201,6 +217,7 @@ class LoadReporter:
     def _send_report(self, shard_index: int, load: Load) -> None:
         now = self._report_times[shard_index] = self._host.get_time()
         self._reported_counts[shard_index] = self._count_spare_slots()
+        load.is_in_subset = shard_index in self.subsets.shard_indices
         if request := load.move_request:
             self._move_requests[shard_index] = request.urgency_key, now + request.max_wait_s
         else:
@@ -216,26 +233,37 @@ class LoadReporter:
         self._reported_counts[shard_index] -= max(task_count, 1)
 
     def schedule_corrections(self) -> None:
+        if self._steady_count is not None and self._steady_count != self._count_spare_slots():
+            self._steady_count = None
         if not self._has_timer and self._list_outdated_shards():
             self._has_timer = True
-            delay_s = CORRECTION_DELAY_PER_SHARD_S * len(self._reported_counts)
+            delay_s = CORRECTION_DELAY_PER_SHARD_S * len(self.subsets.shard_indices)
             self._host.call_later(delay_s, self._correct_reports)
 
     def _count_spare_slots(self) -> int:
         state = self._state
         return state.free_slot_count - state.queue.task_count - state.resources.task_count
 
-    def _list_outdated_shards(self) -> list[int]:
+    def _list_outdated_shards(self, is_steady: bool = False) -> list[int]:
         spare_count, slot_count = self._count_spare_slots(), self._state.slot_count
+        counts, is_idle = self._reported_counts, spare_count == slot_count
         # An idle worker sends nothing further, so its last report must be exact.
-        tolerance = 0 if spare_count == slot_count else max(slot_count / 2, -spare_count)
+        tolerance = 0 if is_idle else max(slot_count / 2, -spare_count)
         return [
             shard_index
-            for shard_index, reported_count in self._reported_counts.items()
-            if abs(spare_count - reported_count) > tolerance
+            for shard_index in (counts if is_idle or is_steady else self.subsets.shard_indices)
+            if abs(spare_count - counts[shard_index]) > tolerance
         ]
 
     def _correct_reports(self) -> None:
         self._has_timer = False
         for shard_index in self._list_outdated_shards():
             self.send_load(shard_index)
+
+    def correct_steady_reports(self) -> None:
+        """Call it each tick. Every shard learns of slots that have been spare since the last."""
+        if (spare_count := self._steady_count) is not None and spare_count > 0:
+            for shard_index in self._list_outdated_shards(is_steady=True):
+                if self._reported_counts[shard_index] < spare_count:
+                    self.send_load(shard_index)
+        self._steady_count = self._count_spare_slots()

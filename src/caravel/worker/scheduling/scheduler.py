@@ -152,6 +152,7 @@ class Scheduler:
         self.dispatcher.restores.probe_holders()
         self._heartbeats.send_due_heartbeats()
         self._loads.announce_offers()
+        self._loads.correct_steady_reports()
         self._late_starts.request_peers()
         self._late_attempts.report_attempts()
         self._resource_mover.request_peers()

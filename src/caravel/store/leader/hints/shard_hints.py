@@ -48,6 +48,7 @@ from caravel.store.runs.usage import get_uncommitted_slot_s
 # Until a function has run. Spreading short tasks costs less than keeping long ones together.
 INITIAL_ESTIMATE = TaskEstimate(duration_s=0.3)
 
+SAMPLED_SLOTS_PER_TASK = 4  # An offer borrows workers if the shard's subset has fewer.
 MIN_FAN_OUT_READER_COUNT = 32
 MAX_SPREAD_TASKS_PER_WORKER = 4  # A larger offer reaches most workers anyway.
 
@@ -284,7 +285,11 @@ class ShardHints:
     ) -> list[WorkerSession]:
         """Return random workers, those of `holder_ids`, and some that meet each need."""
         peers = session.group.list_spare_sessions(limits.LOAD_SAMPLE_SIZE)
-        peers += session.group.sample_fast_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
+        slots_per_worker = session.group.slot_count / (len(session.group.sessions) or 1)
+        min_count = int(task_count / max(slots_per_worker / SAMPLED_SLOTS_PER_TASK, 1))
+        peers += session.group.sample_fast_sessions(
+            limits.LOAD_SAMPLE_SIZE + task_count, limits.LOAD_SAMPLE_SIZE + min_count
+        )
         peers += self._registry.list_available_peers(session, holder_ids)
         for size in sorted({(item.cpu_count, item.memory_size) for item in needs}):
             group = session.group.find_subgroup(Need(session.registration.pool, (), *size))
