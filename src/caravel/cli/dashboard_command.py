@@ -4,9 +4,9 @@ from pathlib import Path
 
 import click
 
+from caravel.cli.extras import require_extra
 from caravel.cli.output import cluster_option, json_option, print_report
 from caravel.configuration.cluster_file import resolve_cluster_file
-from caravel.protocol.errors import ConfigurationError
 
 
 @click.option(
@@ -16,12 +16,8 @@ from caravel.protocol.errors import ConfigurationError
 @json_option
 def serve_dashboard(port: int, cluster_file: Path | None, as_json: bool) -> None:
     """Serve the web dashboard on loopback, and print its URL with the access token."""
-    try:
+    with require_extra("dashboard", "the dashboard"):
         from caravel.dashboard.server import run_dashboard
-    except ModuleNotFoundError as error:
-        raise ConfigurationError(
-            f"the dashboard needs {error.name}: pip install 'caravel-engine[dashboard]'"
-        ) from None
 
     def print_url(url: str) -> None:
         print_report({"url": url}, f"Dashboard: {url}", as_json)

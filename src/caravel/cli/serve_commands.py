@@ -4,11 +4,11 @@ from pathlib import Path
 
 import click
 
+from caravel.cli.extras import require_extra
 from caravel.cli.node_options import parse_byte_size
 from caravel.cli.output import cluster_option, json_option, print_report
 from caravel.configuration.cluster_file import load_cluster_config, resolve_cluster_file
 from caravel.http_api.tokens import encode_token
-from caravel.protocol.errors import ConfigurationError
 
 _PEM_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
@@ -38,12 +38,8 @@ def serve_http_api(
     as_json: bool,
 ) -> None:
     """Serve an HTTP API that submits registered pipelines, and reads and cancels runs."""
-    try:
+    with require_extra("serve", "the HTTP API"):
         from caravel.http_api.server import ServerSettings, run_server
-    except ModuleNotFoundError as error:
-        raise ConfigurationError(
-            f"`caravel serve` needs {error.name}: pip install 'caravel-engine[serve]'"
-        ) from None
 
     def print_url(url: str) -> None:
         print_report({"url": url}, f"Serving {url}", as_json)
