@@ -78,10 +78,10 @@ def test_wide_runs_in_turn_borrow_every_slot(cluster):
 def test_every_shard_learns_of_slots_that_stay_free(cluster, monkeypatch):
     monkeypatch.setattr(mix, "build_template", partial(mix.build_template, is_preemptible=False))
     task_count = WORKER_COUNT * SLOT_COUNT
-    durations_s = [500.0, *[8.0] * (SLOT_COUNT - 1)] * WORKER_COUNT  # No worker becomes idle.
+    durations_s = [500.0, *[18.0] * (SLOT_COUNT - 1)] * WORKER_COUNT  # No worker becomes idle.
     cluster.submit_run([[]] * task_count, durations_s, [8] * task_count, ["other"] * task_count)
     sessions = [x for leader in cluster.leaders for x in leader.gateway.registry.sessions.values()]
-    cluster.clock.run_for(7)  # Each shard has had a heartbeat.
+    cluster.clock.run_for(17)  # Each shard has had a heartbeat.
     assert not any(session.load.has_spare_slots(1) for session in sessions)
     cluster.clock.run_for(3)
     assert all(session.load.has_spare_slots(1) for session in sessions)
