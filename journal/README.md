@@ -133,6 +133,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [allowed-failures](allowed-failures.md): Who commits a failure as an output, and what its retry repeats.
 - [http-api](http-api.md): Tokens that the store verifies, and results without users' code.
 - [autoscaling](autoscaling.md): A pool's demand, the policy's delays, and what a scaled fleet saves and costs.
+- [quotas](quotas.md): Limits for users and teams over all shards, by claims and grants.
 - [usage-and-time-reports](usage-and-time-reports.md): Usage, a run's time and `max_concurrency`.
 - [rerun-reasons](rerun-reasons.md): Why a task was not reused.
 - [client](client.md): Choosing a shard.

@@ -2,5 +2,5 @@
 
 - **Found by:** a model checker, by reading `reuse_durable_outputs`. On a cluster, the tiles stayed stored after the retry had completed and the first run was deleted.
 - **Cause:** A retry marks only unverified outputs as temporary again, so its completion releases no others. Its deletion frees them.
-- **Not fixed:** That condition dates from the fix of a retry that released the data of `get_output`. Removing it needs a check of what the records of earlier releases mark as temporary.
-- **Test:** an expected failure in `tests/unit/test_saves_for_retries.py`.
+- **Fix:** From version 5 of the rules, a retry keeps every mark of the failed run. 0.5.0 marks no output of `get_output`, and 0.4.0 marks nothing, so a retry releases only what its first run would have.
+- **Test:** `tests/unit/test_saves_for_retries.py`.

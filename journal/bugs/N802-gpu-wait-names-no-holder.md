@@ -14,10 +14,11 @@ GPUs the run itself held. It does not name that user. `user_slot_counts` has onl
 `CountHeldSlots` selects runs by the pool of their header, and the history has one row per run with that pool and its mean slot count.
 For the same reason, a deleted run counts with the tasks that it had in other pools.
 
-## Not fixed
+## Fix
 
-It needs a history row for each pool and resource of a run, which is a change of the stored format.
+The history's table `unit_loads` has a row for each pool and resource of a mixed run. The report asks for the holders of the unit that it waited for longest.
+A mixed run of 0.5.0 cannot exist, so no row is migrated.
 
 ## Test
 
-`test_wait_for_a_gpu_names_its_holder` is an expected failure.
+`test_wait_for_a_gpu_names_its_holder`.

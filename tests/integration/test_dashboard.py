@@ -19,6 +19,7 @@ from pathlib import Path
 import pytest
 
 import caravel
+from caravel.cluster.users import set_team
 from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
 from caravel.transport.credentials import issue_credentials
 from tests.integration.client_tasks import add, print_line, read_file, sum_values, wait_for_file
@@ -209,6 +210,7 @@ def test_cluster_page_bounds_the_rows_of_1000_workers(page, dashboard_url):
 def test_usage_page_lists_users_and_links_to_their_runs(page, dashboard_url, cluster):
     with cluster.connect(user="usage-reader") as client:
         (run := client.submit([add.bind(index, 1) for index in range(7)])).wait()
+    set_team(load_cluster_config(cluster.cluster_file), "usage-reader", "readers")
     page.goto(dashboard_url)
     page.get_by_role("link", name="Usage").click()
     page.get_by_label("Period").select_option("all")
@@ -217,6 +219,8 @@ def test_usage_page_lists_users_and_links_to_their_runs(page, dashboard_url, clu
     wait_for_text(page, "#usage", "usage-reader")
     assert page.get_by_label("Period").input_value() == "all"
     assert page.locator("#usage [data-label=Tasks]").all_inner_texts() == ["7"]
+    assert page.locator("#team-usage [data-label=Team]").all_inner_texts() == ["readers"]
+    assert page.locator("#team-usage [data-label=Tasks]").all_inner_texts() == ["7"]
     page.get_by_role("link", name="usage-reader").click()
     wait_for_text(page, "#runs", run.id)
 

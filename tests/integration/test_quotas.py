@@ -1,15 +1,20 @@
 """Quotas for users and teams on a running cluster."""
 
 import asyncio
+import contextlib
 import itertools
+import os
+import signal
 
 import pytest
 
 import caravel
+from caravel.cluster.shard_requests import call_shard
 from caravel.cluster.users import issue_user_file
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.errors import InvalidArgumentError, PermissionDeniedError
 from caravel.protocol.identifiers import get_shard_index
+from caravel.protocol.quotas import Quota, ReadQuotas, UpdateQuotas
 from tests.integration.client_tasks import wait_for_file
 from tests.support import wait_until
 
@@ -186,3 +191,22 @@ def test_autoscaler_gets_no_demand_beyond_a_quota(admin, user, tmp_path):
     assert 0 < admin.list_pools()[0].required_worker_count <= 1
     release_tasks(tmp_path, "a", 30)
     run.result(TIMEOUT_S)
+
+
+def test_quota_survives_a_restart_and_reaches_a_shard_that_was_down():
+    with caravel.LocalCluster(1, 1, shards=2, replicas=1) as cluster, cluster.connect() as client:
+        source, absent = [node for node in cluster.list_nodes() if node.role == "store"]
+        os.kill(absent.pid, signal.SIGKILL)
+        wait_until(lambda: not any(x.is_alive and x.shard == 1 for x in cluster.list_nodes()))
+        update = UpdateQuotas([Quota("ada", 1)])
+        config = load_cluster_config(cluster.cluster_file)
+
+        def try_request(*arguments):
+            with contextlib.suppress(caravel.ClusterUnavailableError):
+                return [call_shard(config, *arguments)]
+
+        wait_until(lambda: try_request(0, update), TIMEOUT_S)
+        for node in (source, absent):
+            cluster.restart_node(node.name)
+        assert [quota.name for quota in client.list_quotas(timeout=TIMEOUT_S)] == ["ada"]
+        wait_until(lambda: try_request(1, ReadQuotas(), UpdateQuotas) == [update], TIMEOUT_S)

@@ -13,6 +13,7 @@ from tests.simulation.item_scenario import simulate_items
 from tests.simulation.lineage_scenario import simulate_lineages
 from tests.simulation.lowered_limits import simulate_lowered_limits
 from tests.simulation.pool_scenario import simulate_pools
+from tests.simulation.quota_scenario import simulate_quotas
 from tests.simulation.raft_scenario import simulate_raft
 from tests.simulation.schedule_scenario import simulate_schedules
 from tests.simulation.speculation_scenario import simulate_speculation
@@ -28,6 +29,7 @@ SCENARIOS = {
     "limited": functools.partial(simulate_system, is_dynamic=True, has_limits=True),
     "lineages": simulate_lineages,
     "pools": simulate_pools,
+    "quotas": simulate_quotas,
     "speculation": simulate_speculation,
     "schedules": simulate_schedules,
     "stripes": simulate_stripes,
