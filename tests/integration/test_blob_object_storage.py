@@ -48,6 +48,8 @@ def s3_server(tmp_path_factory):
 def disable_hedging(monkeypatch):
     """A request that is late on a loaded machine would add an object."""
     monkeypatch.setattr(hedging, "MIN_HEDGE_DELAY_S", 600.0)
+    # A replica that is silent for longer counts as paused, and another one stores its part again.
+    monkeypatch.setattr(blob_client, "_INITIAL_SILENCE_TIMEOUT_S", MAX_SILENCE_S)
 
 
 def discard_keys(shard, blob_id):
@@ -75,9 +77,7 @@ def wait_for_file(path):
 
 @pytest.mark.usefixtures("disable_hedging")
 @run_in_event_loop
-async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server, monkeypatch):
-    # A replica that is silent for longer counts as paused, and another one stores its part again.
-    monkeypatch.setattr(blob_client, "_INITIAL_SILENCE_TIMEOUT_S", MAX_SILENCE_S)
+async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server):
     blobs = dict(map(generate_blob, [0, 1, MIB, MIB + 1, 23 * MIB, *[100] * 40]))
     async with open_blob_shard(tmp_path, s3_server.config) as shard:
         await shard.save_blobs(blobs)
@@ -364,6 +364,7 @@ async def test_duplicates_are_verified_in_ranges(tmp_path, s3_server, mocker):
             assert max(len(content) for _, _, content in send_upstream.spy_return_list) == MIB
 
 
+@pytest.mark.usefixtures("disable_hedging")
 @run_in_event_loop
 async def test_sporadic_errors_repeat_only_their_own_requests(tmp_path, s3_server):
     blobs, put_paths = dict(map(generate_blob, [100] * 100 + [70_000] * 30)), []

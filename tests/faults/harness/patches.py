@@ -38,7 +38,7 @@ def build_patch_environment(directory, patch_functions):
     }
 
 
-def start_patched_cluster(directory, patch_functions, **options):
+def start_patched_cluster(directory, patch_functions, /, **options):
     """Return a `LocalCluster` whose nodes apply `patch_functions`."""
     with patch.dict(os.environ, build_patch_environment(directory, patch_functions)):
         return caravel.LocalCluster(**options)
