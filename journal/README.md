@@ -138,6 +138,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [rerun-reasons](rerun-reasons.md): Why a task was not reused.
 - [client](client.md): Choosing a shard.
 - [client-interrupts-and-portability](client-interrupts-and-portability.md): Ctrl-C, paging and other operating systems.
+- [pipelines](pipelines.md): Registered pipelines, one run for each scheduled time, and the cost of 10,000 schedules.
 - [key-buckets](key-buckets.md): Idempotency keys on all shards.
 - [idempotency-keys](idempotency-keys.md): Binding a key to its graph.
 - [private-runs](private-runs.md): Who may read a run.

@@ -66,6 +66,12 @@ def test_daily_schedule_runs_once_on_each_day(time_zone, schedule):
     assert days == list(range(days[0], days[0] + 366))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N870: cronsim steps by whole hours")
+def test_wildcard_schedule_after_a_change_of_half_an_hour():
+    first_time = list_local_times("*/10 3 * * *", "Australia/Lord_Howe", "2027-10-02T12:00Z", 1)
+    assert first_time == "03 03:00+1100"
+
+
 @pytest.mark.parametrize(
     "schedule",
     [
