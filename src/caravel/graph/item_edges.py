@@ -2,9 +2,11 @@
 
 import collections
 import dataclasses
+import functools
 import itertools
 import operator
 import pickle
+from array import array
 from collections.abc import Collection, Sequence
 from typing import Any
 
@@ -34,19 +36,21 @@ class ItemEdges:
     _key_ids: list[int] = dataclasses.field(init=False)
     _modes: list[int] = dataclasses.field(init=False)  # How the readers of each task select it.
     _sources: list[int] = dataclasses.field(init=False)  # The new index of the task to read.
-    _items: dict[int, list[int]] = dataclasses.field(init=False)  # By container.
-    _reader_counts: collections.Counter[int] = dataclasses.field(init=False)
+    _items: dict[int, "array[int]"] = dataclasses.field(init=False)  # By container.
+    _reader_counts: "array[int]" = dataclasses.field(init=False)
 
     def __post_init__(self) -> None:
         nodes, rows = self.nodes, self.input_indices
         key_ids = self._key_ids = list(map(_get_key_id, nodes))
-        items = self._items = collections.defaultdict(list)
-        sources = list(range(len(nodes)))
+        items = self._items = collections.defaultdict(functools.partial(array, "I"))
+        sources = array("I", range(len(nodes)))  # A list would have an int object for each item.
         for index, key_id in enumerate(key_ids):
             if key_id is not None:
                 sources[index] = container_index = rows[index][0]
                 items[container_index].append(index)
-        self._reader_counts = collections.Counter(itertools.chain.from_iterable(rows))
+        reader_counts = self._reader_counts = array("I", [0]) * len(nodes)
+        for index in itertools.chain.from_iterable(rows):
+            reader_counts[index] += 1
         self._modes = [ITEM if type(node) is ItemNode else WHOLE for node in nodes]
         self._keep_item_tasks()
         is_kept = map(operator.not_, self._modes)
@@ -59,7 +63,7 @@ class ItemEdges:
     def _keep_item_tasks(self) -> None:
         """An item stays a task if it is a result or a broadcast, or if its own items are taken."""
         modes, item_counts = self._modes, {index: len(x) for index, x in self._items.items()}
-        for index, count in self._reader_counts.items():
+        for index, count in enumerate(self._reader_counts):
             if count > 1 and modes[index]:
                 modes[index] = SHARED_ITEM if count <= MAX_NARROW_DEGREE else WHOLE
         for index in itertools.chain(self.output_indices, item_counts):
@@ -103,7 +107,7 @@ class ItemEdges:
 
     def list_seed_positions(self) -> list[int]:
         """Return the position of each task that remains."""
-        positions = list(itertools.accumulate(map(_has_position, self.nodes), initial=0))
+        positions = array("I", itertools.accumulate(map(_has_position, self.nodes), initial=0))
         return list(map(positions.__getitem__, self.kept_indices))
 
     def group_item_nodes(self) -> dict[Node[Any], list[Node[Any]]]:
