@@ -14,8 +14,8 @@ from caravel.worker.scheduling import suspension_policy, suspensions
 from caravel.worker.scheduling.tasks import SUSPENDED
 from tests.simulation import system_scenario, worker
 from tests.simulation.runner import SimulatedRunner
-from tests.simulation.system_scenario import Client, simulate_system
-from tests.simulation.workload import Workload
+from tests.simulation.system_scenario import Client, System, simulate_system
+from tests.simulation.workload import Workload, _draw_tasks
 
 STOP_DELAY_S = 0.002
 # A due task waits for a tick, then for other tasks to stop, and after a refusal for one more tick.
@@ -117,9 +117,15 @@ class CheckedWorker(worker.Worker):
         super().kill(closes_connections)
 
 
+class SmallSystem(System):
+    def start_nodes(self):
+        del self.worker_nodes[2:]
+        super().start_nodes()
+
+
 class CompetingWorkload(Workload):
     def __init__(self, generator):
-        super().__init__(generator, user=generator.choice("ab"))
+        super().__init__(generator, _draw_tasks(generator, 10), generator.choice("ab"))
         self.header.priority = generator.choice([0, 0, 1])
         if generator.random() < 0.5:
             for task in self.tasks:
@@ -147,7 +153,7 @@ def simulate_suspensions(seed):
     max_suspension_s, margin_s = generator.choice([0.2, 3.0]), 0.01
     with (
         accept_suspensions(generator.choice([0, 0.3])),
-        patch.object(system_scenario, "Workload", CompetingWorkload),
+        patch.multiple(system_scenario, Workload=CompetingWorkload, System=SmallSystem),
         patch.object(system_scenario, "Client", lambda system: [Client(system), Client(system)]),
         patch.object(suspension_rules, "MIN_URGENCY_LEAD", generator.choice([0.01, 0.8])),
         patch.multiple(suspensions, MAX_SUSPENSION_S=max_suspension_s, CREDIT_MARGIN_S=margin_s),

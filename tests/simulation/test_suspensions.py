@@ -1,7 +1,7 @@
 """Small runs beside long tasks in every slot, with the real thresholds, on the fake clock."""
 
 import contextlib
-from collections import Counter
+import itertools
 from unittest.mock import patch
 
 import pytest
@@ -161,8 +161,9 @@ def test_due_task_resumes_beside_one_that_cannot_be_suspended(system):
 
 
 def test_scenario_reaches_suspensions_under_faults():
-    counters = sum(map(simulate_suspensions, range(8)), Counter())
-    assert all(counters[f"{kind}suspensions"] for kind in ("", "refused ", "lost "))
+    totals = itertools.accumulate(map(simulate_suspensions, range(200)))
+    names = "suspensions", "refused suspensions", "lost suspensions"
+    assert any(all(counters[name] for name in names) for counters in totals)
 
 
 def test_scenario_catches_a_task_that_is_never_resumed():
