@@ -20,6 +20,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [graph-partition](graph-partition.md): Groups from edges alone, also for two-dimensional neighborhoods.
 - [pools-and-resources](pools-and-resources.md): CPU and GPU tasks in one run, and setup functions for models.
 - [wider-windows](wider-windows.md): Windows and direct copies on machines, the causes of the slowest runs there, and the order of short fetches.
+- [suspension](suspension.md): An urgent task stops a long one; the key of runs with long tasks; no gain for tasks of under a second.
 - [slot-waits](slot-waits.md): What runs wait for, the bounds of placement and suspension, and three fixes.
 - [planned-placement](planned-placement.md): Homes, costly moves and collectors, and each one's gain.
 - [placement-under-overload](placement-under-overload.md): Moves, reservations and fairness on a busy cluster.

@@ -1,5 +1,6 @@
 #!/bin/bash
-# Run the mix with real processes, alternately without and with the suspension of short tasks.
+# Run the mix with real processes, without and with the suspension of short tasks at the same time,
+# so that both meet the same load of the machine.
 # In the copies, a task sleeps in steps, so that it makes no progress while it is stopped.
 set -eu
 directory=$(mktemp -d)
@@ -23,11 +24,12 @@ def sleep_in_steps(duration_s):\
 done
 for seed in "$@"; do
     for threshold in 1.0 0.05; do
-        echo "seed=$seed threshold=$threshold"
         (
             cd "$directory/$threshold"
-            PYTHONPATH=$PWD/src python -m benchmarks.mix --workers 8 --shards 1 --clients 1 --rate 120 \
-                --scale 0.02 --duration 25 --max-run-size 100 --users 20 --fault none --seed "$seed" --table
-        )
+            PYTHONPATH=$PWD/src python -m benchmarks.mix --workers 3 --shards 1 --clients 1 --rate 45 \
+                --scale 0.001 --duration 30 --max-run-size 60 --users 5 --fault none --seed "$seed" |
+                grep -E '^(slowdown|counters|errors):' | sed "s/^/seed=$seed threshold=$threshold /"
+        ) &
     done
+    wait
 done
