@@ -10,6 +10,7 @@ from caravel.graph.compiler import CompiledGraph, compile_outputs
 from caravel.graph.dask_adapter.version import require_supported_dask
 from caravel.graph.metadata import list_leaves, map_leaves
 from caravel.graph.sent_generators import SentGenerators
+from caravel.protocol.errors import GraphError
 
 
 def _list_collections(outputs: Any) -> list[Any]:
@@ -20,6 +21,15 @@ def _list_collections(outputs: Any) -> list[Any]:
 
 def has_collections(outputs: Any) -> bool:
     return bool(_list_collections(outputs))
+
+
+def refuse_returned_collections(outputs: Any) -> None:
+    """A pipeline's run would complete without having computed them."""
+    if has_collections(outputs):
+        raise GraphError(
+            "a pipeline's function has returned a Dask collection; return nodes of tasks, and call "
+            "compute() inside a task"
+        )
 
 
 def compile_submission(
