@@ -17,8 +17,10 @@ from caravel.configuration.cluster_file import ClusterConfig, load_cluster_confi
 from caravel.protocol.client_messages import (
     GetReplicaStatus,
     ListWorkerDisconnects,
+    ListWorkers,
     ReplicaStatus,
     WorkerDisconnect,
+    WorkerInfo,
 )
 
 GROWTH_FACTOR = 10
@@ -83,7 +85,8 @@ def measure_growth(cluster: caravel.LocalCluster, options: argparse.Namespace) -
         ready_times = dict(pool.map(add_worker, range(new_count)))
         assert {run.result(600) for run in runs} == {STAGE_COUNT * chain_count}
         tasks = [task for run in runs for task in run.list_tasks()]
-        ready_times_by_id = {x.id: ready_times.get(x.name) for x in client.list_workers()}
+    workers = call_shard(config, 0, ListWorkers(), list[WorkerInfo])
+    ready_times_by_id = {worker.id: ready_times.get(worker.name) for worker in workers}
     first_starts = dict.fromkeys(ready_times_by_id, math.inf)
     for task in tasks:
         first_starts[task.worker] = min(first_starts[task.worker], task.started_at)

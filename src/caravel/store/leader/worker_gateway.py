@@ -502,6 +502,9 @@ class WorkerGateway:
         if tick_count == SILENCE_CHECK_TICK_COUNT:
             session.taskless_tick_count = 0
         run_ids = session.run_ids if session.heartbeat_at else table.runs
+        if not run_ids:  # As for most workers of a large cluster.
+            session.taskless_tick_count = tick_count
+            return 0
         runs = list(filter(None, map(table.runs.get, run_ids)))
         if any(run.ownership.is_owner(worker_id) for run in runs):
             return tick_count - session.taskless_tick_count
