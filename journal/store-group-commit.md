@@ -50,6 +50,20 @@ and SQLite 0.2%, so the guess that archiving to SQLite would matter was wrong.
 None was adopted. The patches are in `experiments/store-group-commit/`; the packed records deserve
 another measurement on an idle machine. Throughput beyond one leader's comes from more shards.
 
+## Short tasks with chunks of a few hundred kB
+
+A rolling window in Dask has 3,081 tasks of 1 to 6 ms, with outputs of 30 to 250 kB. On two workers of one slot it took 3.2 to 4.9 times the CPU time of Dask's threads, a third of that in the store.
+Nearly every commit had its own round, for two reasons. An output above 64 KiB never waited for the backlog interval, and its slot waited whenever one earlier commit was open.
+Now outputs of up to 512 KiB share rounds, and a slot waits only behind 4 MiB of uncommitted outputs. Each needs the other, so they were timed together, alternately, on an idle 32-core VM:
+
+| | Before | With 2 MiB, four runs | Before | With 4 MiB (chosen), three runs |
+|---|---|---|---|---|
+| CPU time over that of Dask's threads | 3.2-4.9 | 2.6-3.3 | 3.3-3.8 | 2.5; 2.5; 3.1 |
+| Duration, s | 4.1-6.3 | 3.4-3.8 | 4.0-5.0 | 3.1; 3.2; 3.9 |
+| The three replicas' CPU time, s | 4.1-5.8 | 2.3-2.8 | | |
+
+Five other Dask workloads, a fan-out and a join of 1 MB arrays did not change beyond their noise, which was up to 60%. My first guess was the leader's busy polling, and disabling that for wide runs changed nothing.
+
 ## Fewer rounds below saturation
 
 The tests above saturate a shard, so its entries are large. At peak (15,000 tasks/s on 2 shards) they

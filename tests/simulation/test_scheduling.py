@@ -11,6 +11,8 @@ from caravel.protocol.worker_messages import Heartbeat, Ownership
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S, MAX_LATENESS_S
 from caravel.worker.scheduling.inputs import InputRequests
 from caravel.worker.scheduling.loads import measure_load
+from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.tasks import RESERVING
 from tests.faults.harness.graphs import build_fan_in, build_reduction
 from tests.simulation.data_plane import LINK_RATE
 from tests.simulation.runner import SimulatedRunner
@@ -163,6 +165,21 @@ def test_unread_outputs_fit_in_memory_if_a_sequential_run_fits(start_system, sha
 
     assert system.clock.run_until(measure_until_finished, 40)
     assert peak_count * 30 <= 0.8 * 512
+
+
+@pytest.mark.parametrize(("output_size", "holds_slots"), [(70_000, False), (2 * MIB, True)])
+def test_slot_waits_for_a_commit_only_behind_megabytes_of_outputs(
+    start_system, monkeypatch, output_size, holds_slots
+):
+    system, states, set_task_state = start_system(), set(), WorkerState.set_task_state
+
+    def record_state(self, task, state, *arguments):
+        states.add(state)
+        set_task_state(self, task, state, *arguments)
+
+    monkeypatch.setattr(WorkerState, "set_task_state", record_state)
+    measure_duration_s(system, submit_run(system, build_fan_in(200), 0.002, "user", 0, output_size))
+    assert (RESERVING in states) == holds_slots
 
 
 def test_loads_run_in_parallel_if_their_outputs_must_be_spilled_anyway(start_system):

@@ -26,9 +26,9 @@ class Leader:
         self.entry_sizes.append(len(decode_batch(payload).commands))
         return True
 
-    async def commit_tasks(self, durations_s):
+    async def commit_tasks(self, durations_s, output_size=1):
         for duration_s in durations_s:
-            output = TaskOutput(bytes(16), 1, None, 0.0, duration_s)
+            output = TaskOutput(bytes(16), output_size, None, 0.0, duration_s)
             self.batcher.add_command(CommitTask("worker", 0, "run", 0, 1, output, False, 1))
         await asyncio.sleep(0)
 
@@ -83,6 +83,20 @@ def test_leader_polls_briefly_and_only_for_a_narrow_run_of_short_tasks(
         monkeypatch.setattr(batcher_module, "POLL_DURATION_S", 60.0)
         await leader.commit_tasks([duration_s])
         assert leader.batcher.poller.is_polling == is_polling
+
+    uvloop.run(run_scenario())
+
+
+@pytest.mark.parametrize(("output_size", "is_delayed"), [(250_000, True), (1_000_000, False)])
+def test_commit_of_a_wide_run_is_not_delayed_if_it_may_free_much_memory(
+    monkeypatch, output_size, is_delayed
+):
+    async def run_scenario():
+        leader = Leader(monkeypatch, 1000)
+        await leader.commit_tasks([0.0001])
+        leader.complete_round()
+        await leader.commit_tasks([0.0001], output_size)
+        assert leader.entry_sizes == ([1] if is_delayed else [1, 1])
 
     uvloop.run(run_scenario())
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId
-from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MIB
+from caravel.protocol.limits import KIB, MIB
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.raft.node import TIMER_RESOLUTION_S, RaftNode
 from caravel.store.blobs.ledger import CollectBlobs
@@ -57,6 +57,7 @@ MAX_ROUND_INTERVAL_S = 0.004
 # task is below the leader's cost per commit, so it does not limit the throughput of those runs.
 ROUND_INTERVAL_PER_READY_TASK_S = 20e-6
 SHORT_TASK_DURATION_S = 0.01
+MAX_DELAYED_OUTPUT_SIZE = 512 * KIB
 # A lower interval means a few ready tasks that are each shorter than a round, such as a chain.
 MAX_POLLED_INTERVAL_S = 0.0001
 POLL_DURATION_S = 0.0015
@@ -143,7 +144,7 @@ class CommandBatcher:
             # Tasks that load data may be waiting for the memory that this commit frees.
             if (
                 interval_s < self._backlog_interval_s
-                and command.output.size <= MAX_HEAP_OBJECT_SIZE
+                and command.output.size <= MAX_DELAYED_OUTPUT_SIZE
             ):
                 interval_s = self._backlog_interval_s
             if interval_s > MAX_ROUND_INTERVAL_S:

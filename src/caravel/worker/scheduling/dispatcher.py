@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from caravel.protocol.client_messages import DEADLOCK_REASON, SLOT_WAIT_REASON
 from caravel.protocol.identifiers import RunId, get_shard_index
+from caravel.protocol.limits import MIB
 from caravel.protocol.quotas import QUOTA_WAIT_TEXT
 from caravel.protocol.tasks import AttemptFailure, OutputReference, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
@@ -42,6 +43,7 @@ PREFETCHED_TASKS_PER_SLOT = 0.25
 # While those fetch, a free slot goes to one of this many later tasks whose inputs are local.
 MAX_SCANNED_TASK_COUNT = 16
 MAX_BACKPRESSURE_S = 0.1
+MIN_BACKPRESSURE_SIZE = 4 * MIB  # Of the outputs that wait for their commits.
 MAX_ISOLATED_COMMIT_S = 10.0  # After this time, a stalled shard holds up no other shard's tasks.
 RUN_WAIT_LIFETIME_S = 3.0  # A task counts as waiting for this long after it has reported a wait.
 TIMER_MARGIN_S = 0.001  # The event loop rounds delays to milliseconds.
@@ -334,7 +336,7 @@ class Dispatcher:
             state.record_start_delay(task.finished_at - task.started_at - output.duration_s)
         if task.state is RUNNING and spec.is_isolated:
             state.set_task_state(task, RESERVING, task.finished_at + MAX_ISOLATED_COMMIT_S)
-        elif task.state is RUNNING and self._needs_backpressure(task):
+        elif task.state is RUNNING and self._needs_backpressure(task, output.size):
             state.set_task_state(task, RESERVING, task.finished_at + MAX_BACKPRESSURE_S)
         else:
             if task.state is RUNNING and spec.successor_probability:
@@ -354,9 +356,10 @@ class Dispatcher:
         if not is_batched:
             self._on_change()
 
-    def _needs_backpressure(self, task: LocalTask) -> bool:
+    def _needs_backpressure(self, task: LocalTask, output_size: int) -> bool:
         """Return whether outputs would pile up faster than commits release them."""
-        is_store_behind = len(self._commands.pending) >= self._state.slot_count
+        min_count = max(self._state.slot_count, MIN_BACKPRESSURE_SIZE // max(output_size, 1))
+        is_store_behind = len(self._commands.pending) >= min_count
         return is_store_behind and task.spec.task_index in task.run.output_sizes
 
     def handle_task_failure(self, spec: TaskSpec, failure: AttemptFailure) -> None:
