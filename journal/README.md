@@ -81,6 +81,8 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 ## Faults
 
 - [planned-recovery](planned-recovery.md): One plan for all lost and evicted outputs, copies that bound a lineage, and the silent loss of many machines.
+- [second-attempts](second-attempts.md): Repeating a stalled function on another machine, within 3% of a run's slot time.
+- [silent-leaders](silent-leaders.md): Idle workers that found a new leader only after 9 s.
 - [stalled-steps](stalled-steps.md): Fetches, reads and uploads that trickle, and a drain within a spot machine's notice.
 - [immediate-restores](immediate-restores.md): Restoring a lost worker's lineage at once, or keeping second copies. *Partly superseded* by planned-recovery.
 - [stalls-after-faults](stalls-after-faults.md): Sound runs that a fault stalled, and time bounds for the checks.

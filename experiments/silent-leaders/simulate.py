@@ -1,6 +1,6 @@
 """One shard's view of the Caldera mix, while its leader stops in silence.
 
-Usage: PYTHONPATH=src:. python experiments/silent-leaders/simulate.py [--probe] [--no-fault]
+Usage: PYTHONPATH=src:. python experiments/silent-leaders/simulate.py [--probe] [--in-delegation]
 
 The simulator's workers find a new leader at once. These follow the rules of `LeaderLink` instead.
 """
@@ -91,6 +91,7 @@ def simulate_mix(options, seed):
     rate = options.load * SLOT_COUNT * options.workers / 0.425
     arrivals = generate_arrivals(seed, rate, 18, 0.056, None, "caldera", 900, 600)
     workflows, get_leaders, lost_leaders = [], shard.get_leaders, []
+    fault_times = [FAULT_S]
     shard.get_leaders = lambda: [item for item in get_leaders() if item not in lost_leaders]
 
     def submit_run(arrival):
@@ -98,7 +99,15 @@ def simulate_mix(options, seed):
             workflows.append(arrival.build_workflow())
             harness.submit_workflow(system, workflows[-1], arrival.user)
 
+    def stop_after_delegation():
+        """The followers get the claim, and its recipient gets no result."""
+        if shard.get_leaders()[0].application.gateway._relay._logged_claims:
+            clock.call_later(0.004, stop_leader)
+        else:
+            clock.call_later(0.001, stop_after_delegation)
+
     def stop_leader():
+        fault_times.append(clock.now)
         lost_leaders.extend(shard.get_leaders())
         lost_leaders[0].process.pause(1000)
 
@@ -111,7 +120,7 @@ def simulate_mix(options, seed):
     for arrival in arrivals:
         clock.call_later(START_S + arrival.time_s, submit_run, arrival)
     if not options.no_fault:
-        clock.call_later(FAULT_S, stop_leader)
+        clock.call_later(FAULT_S, stop_after_delegation if options.in_delegation else stop_leader)
     with system_scenario.patch_global_state(system, seed):
         count_shards()
         clock.run_for(START_S + 20)
@@ -124,12 +133,12 @@ def simulate_mix(options, seed):
         assert record.status == "completed"
         delay_s = record.finished_at - record.submitted_at - workflow.compute_critical_path_s()
         counts["lost tasks"] += sum(item.loss_count for item in record.fault_counts.values())
-        if record.submitted_at <= FAULT_S <= record.finished_at:
+        if record.submitted_at <= fault_times[-1] <= record.finished_at:
             samples["delay of the active runs, s"].append(delay_s)
-        elif record.submitted_at > FAULT_S:
+        elif record.submitted_at > fault_times[-1]:
             samples["delay of later runs, s"].append(delay_s)
     if lost_leaders:
-        times = [worker.connected_at - FAULT_S for worker in system.workers.values()]
+        times = [worker.connected_at - fault_times[-1] for worker in system.workers.values()]
         samples["return of the workers, s"] += times
     return samples, counts
 
@@ -137,6 +146,7 @@ def simulate_mix(options, seed):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--probe", action="store_true", help="a promotion probes the old leader")
+    parser.add_argument("--in-delegation", action="store_true", help="stop it during one")
     parser.add_argument("--no-fault", action="store_true")
     parser.add_argument("--workers", type=int, default=400)
     parser.add_argument("--shards", type=int, default=12)

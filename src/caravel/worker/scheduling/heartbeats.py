@@ -27,7 +27,7 @@ from caravel.worker.scheduling.tasks import LocalRun
 HEARTBEAT_INTERVAL_S = 0.7
 BUSY_HEARTBEAT_INTERVAL_S = 2.0
 IDLE_HEARTBEAT_INTERVAL_S = 9.0
-# An idle worker notices a silent leader only at its next heartbeat.
+# Without a standby connection, an idle worker notices a silent leader only at its next heartbeat.
 PEER_RETURN_TIMEOUT_S = IDLE_HEARTBEAT_INTERVAL_S + 3.0
 EXTRA_HEARTBEAT_DELAY_S = 0.15
 # Below this share of the memory limit, the objects of finished runs can wait for a later reply.
