@@ -97,3 +97,18 @@ On the source of 0.4.0, 80 of 81 cases had the same verdict on a shared cluster 
 Their 16 directories were named after testers, and had 12 modules of nearly equal helpers. They are now grouped by package, with one
 directory of support modules. Helpers whose behavior differed kept it under distinct names, but all waits now poll every 50 ms, where they
 had used 20 to 250.
+
+## At 7,000 tests
+
+A run took 942 to 1,034 s. The sum of its tests' durations was 9,000 s for the scripts, 5,400 for integration, 2,600 for faults, 1,200 for simulations, 700 for unit tests,
+and about 8,000 for the other versions. No test had more than 0.6% of that, so there was no single large gain.
+
+| Change | Effect |
+|---|---|
+| During the collection no module counts as local, so a top-level `bind` analyzes none | 35 s of CPU time in each process become 17. |
+| The installation rewrites the assertions once | About 8 s less in each process of the main stage |
+| One script checks both bugs of a large deletion | 79 s less |
+| `test_scheduling_plugin.py` has its own `--basetemp` | Its 72 s had been the removal of earlier runs' files. |
+| The main stage starts when the first of the other versions has ended | No gain in time. Its longest scripts had started among 64 test processes. |
+
+Not done: lower constants for the heaviest scripts, and a faster deletion. That of 80,000 blobs takes 42 s on busy cores, and 47 s with 0.5.0.

@@ -179,3 +179,43 @@ Each is as strict as before. That patch means that no test covers the real timeo
 | `test_seed_of_a_module_applies_to_its_import_only` | An earlier test had imported a submodule after the collection, and only its package was hidden. Reproduced with that order. | Every local module of other tests is hidden. |
 | `damaged_index_deletes_only_history.py header` | A snapshot's directory appears before the log refers to it. Reproduced with a delay of 8 s between the two. | The helper waits for the metric `store_snapshot_index`. |
 | `test_peak_memory_of_a_reduction_follows_the_slot_count` | The product: merges went to a paused worker. Reproduced by stopping workers at random. My first guess, the rule for overdue tasks, was wrong. | [Two placement fixes](slot-waits.md#the-peak-memory-of-a-reduction). The test is unchanged. |
+
+## Stalls of single processes
+
+CI failed in about every second run, each time in another test. The last failure looked like a leak, and [was none](bugs/N24-large-deletion-leaks-blobs.md).
+
+The first guess was the disk. In a sample of 15 minutes an `fsync` took 6 ms at the median, 67 ms at the 99th percentile and 963 ms at most, so it explains
+an occasional election at most. A stall of 0.6 s causes an election, and one of 2 s a suspicion. `tests/disturbance.py` causes both.
+
+The 828 tests added since a8faf9dc ran with 10 processes on 4 cores, and 1,752 stops of 0.3 to 4 s. Six failed:
+
+| Test | Cause | Change |
+|---|---|---|
+| The campaign of `test_spread_results.py` | It ended before each shard had a pin. | It repeats its faults until each has. |
+| `test_benchmark_scale_out.py` | The harness divided by zero if its samples started after the interval. | It omits that utilization. |
+| `test_slow_workers.py` | One delayed probe let a task reach the slow worker. | Three consecutive batches must avoid it. |
+| The test without faults of `test_pool_faults.py` | A false suspicion repeated a task. | `extend_silence_limit` |
+| `test_pool_faults.py` with pauses, `test_pipeline_campaign.py` | The script had stopped templates, which a worker kills. A mere delay does not cause that. | The script skips them. |
+
+`test_allowed_failures.py`, `test_item_edges.py`, `test_dask_exchanges.py`, `test_part_transfers.py` and `test_slow_down_diverts_no_upload` passed, and are unchanged.
+So did about 400 tests on the shared cluster. Only a sixth of the scripts about nodes ran in this way. One of them met an election.
+
+The other changes come from reading:
+
+| Hazard | Change |
+|---|---|
+| Exact counts of executions or bytes without a fault: `test_campaigns.py`, `test_item_exchanges.py`, three drains, five tests of `test_payloads.py`, `test_large_results.py`, `test_stopped_attempts.py` | `extend_silence_limit`. The assertions are the same, but these tests no longer show that an idle machine causes no suspicion. |
+| Scripts read the leader, a follower or a node's `pid` from one probe | The support functions wait for an answer. |
+| A poll's last call could precede a stall that outlasted its timeout | The last call starts after the timeout. |
+| A refusal names its cause only after one attempt, which had 2 or 3 s | `REFUSAL_TIMEOUT_S` is 8 s. |
+| `many_small_outputs_stall_on_bucket.py` had 170 s | It has the 17,000 PUT requests that its bucket accepts in that time. |
+| `iter_logs_repeats_line_at_cancellation.py` failed if a stalled worker sent no line | Up to 5% of the attempts may lack it. None may repeat it. |
+| `short_pause_counts_toward_timeout.py` left its task little time beside the pauses | More pauses, and a timeout that is longer in proportion |
+| Raft's replica processes shared the CPU weight of all tests | Each has its own session. |
+| Timeouts of a few seconds in a setup, or for a call that never ends with the bug | They are longer. |
+
+`test_sporadic_errors_repeat_only_their_own_requests` counted 485 requests instead of under 260 in an overloaded run of CI. Like its neighbors, it now disables the repeats after a delay.
+
+Rejected: a session for each pytest process, cgroups and a `tmpfs`. Executors have a lower priority than their worker, so a smaller share starves them, and the disk was not the cause.
+
+Verdicts that are a documented time remain, such as the 10 s of `large_deletion_leaks_blobs.py` and `result_timeout_omits_download.py`. The latter took 10.1 s with seven runnable processes per core.
