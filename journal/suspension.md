@@ -1,6 +1,7 @@
 # An urgent task suspends a long one
 
 **A run of 30 tasks of 0.1 s takes 0.59 s beside tasks of 30 s in every slot. It took 29 s, and takes 0.57 s on the idle cluster.**
+On a saturated machine, the final code had 0.79 and 0.99 s against 0.71 s.
 Suspending tasks of under a second does not improve the mix, so the threshold stays at one second.
 [The manual](../docs/suspended-tasks.md) has the rules. Nothing here ran on separate machines.
 
@@ -75,7 +76,17 @@ A stop takes 2 ms there, and no CPU time.
 Small runs gain up to 0.05, and p99 gains nothing, as [the earlier model](slot-waits.md) had it. One seed's p99 moves by up to 0.5 between variants, so 3.11 and 3.18 do not differ.
 These ran on the first version of the policy. The 591 came from estimates of twice an unfinished task's running time. Such an estimate no longer makes a task long.
 
-With real processes on a saturated machine, the comparison was inconclusive.
+**Real processes show no gain either, on a saturated machine.** `experiments/suspension/measure_mix.sh` runs both thresholds at once on three cores, each with 3 workers of 8 slots and payloads scaled by 0.001.
+Its tasks sleep in steps. A full CI run shared those cores, so only the two cells of a row can be compared, and with 29 to 41 runs p99 is the maximum.
+
+| Seed | Threshold 1 s: p50 / p99; suspensions | 0.05 s |
+|---|---|---|
+| 11 | 1.80 / 2.85; 0 | 1.77 / 2.99; 301 |
+| 12 | 5.62 / 12.30; 27 | 5.95 / 13.55; 475 |
+| 13 | 4.11 / 10.20; 9 | 4.38 / 9.71; 528 |
+
+A fourth seed did not end within the script's timeout. Alternating runs on 8 workers came first, and followed the machine's load: 3.93 / 6.82 against 1.63 / 3.10, then 9.57 / 21.5 against 10.87 / 22.4.
+Starved tasks take over a second, so the default also suspended some. The mix's own tasks sleep to a deadline, so a benchmark that counts suspensions must use the script's steps.
 
 ## What did not pay
 
