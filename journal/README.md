@@ -69,6 +69,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [store-group-commit](store-group-commit.md): The cost of a commit. *Partly superseded* by control-path.
 - [store-and-submission-cost](store-and-submission-cost.md): CPU time per task in the leader and the client.
 - [largest-runs](largest-runs.md): Runs near the task limit.
+- [large-runs](large-runs.md): Runs of 2,000,000 tasks in slices, and a window of commands for each run.
 - [store-history](store-history.md): Finished runs in SQLite.
 - [log-replay](log-replay.md): Replay under changed limits.
 - [striped-outputs](striped-outputs.md): One large output on several shards, the CPU cost of a chain, parity, and the reader's window.

@@ -6,12 +6,12 @@
 
 **Cause.** One log entry adds the whole run, and one archives it. Later entries wait behind each.
 
-**Test.** `test_work_of_one_entry_does_not_grow_with_the_run` in `tests/unit/test_large_entries.py` is an expected failure.
+**Fix.** Staged submissions, deferred tasks, and work in slices: [large-runs.md](../large-runs.md). N820 has what remains.
 
-## Given up
+**Test.** `test_entries_that_add_and_end_a_run_do_not_grow_with_it` in `tests/unit/test_large_runs.py`.
 
-**Attempt.** A build constructed the run's record, graph and root assignments in a thread before the proposal, so that the leader's entry only inserted them. With 250,000
+## An earlier attempt
+
+A build constructed the run's record, graph and root assignments in a thread before the proposal, so that the leader's entry only inserted them. With 250,000
 independent tasks, the longest status request took 1.63, 1.26 and 0.94 s, against 1.15, 1.26 and 1.20 s in alternating runs without it, at a load average of 50 to 80.
 The first offer, the hints and the archive are also linear in the run, and the thread shares the GIL.
-
-Applying the entry in slices would not help the commits behind it. A run would have to be added, offered and archived by many entries, with states in which it is half added.

@@ -16,6 +16,7 @@ from tests.simulation.pool_scenario import simulate_pools
 from tests.simulation.quota_scenario import simulate_quotas
 from tests.simulation.raft_scenario import simulate_raft
 from tests.simulation.schedule_scenario import simulate_schedules
+from tests.simulation.segments_scenario import simulate_segments
 from tests.simulation.speculation_scenario import simulate_speculation
 from tests.simulation.stripe_scenario import simulate_stripes
 from tests.simulation.suspension_scenario import simulate_suspensions
@@ -36,7 +37,10 @@ SCENARIOS = {
     "suspensions": simulate_suspensions,
     "failures": simulate_allowed_failures,
 }
-ALL_SCENARIOS = SCENARIOS | {"lowered": simulate_lowered_limits}  # It has tests of its own.
+ALL_SCENARIOS = SCENARIOS | {  # These have tests of their own.
+    "lowered": simulate_lowered_limits,
+    "segments": simulate_segments,
+}
 MAX_TRACEBACK_COUNT = 2
 
 

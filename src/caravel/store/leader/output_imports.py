@@ -81,7 +81,7 @@ def _check_inline_sizes(
     """The inputs of each task that executes, and the run's result, must fit in one frame."""
     sizes = {index: len(item.reference.inline_data or b"") for index, item in outputs.items()}
     input_sizes = Counter[int]()
-    for task_index, size in sizes.items():
+    for task_index, size in iterate_in_slices(sizes.items()):
         for reader_index in graph.get_successors(task_index) if size else ():
             input_sizes[reader_index] += size * (reader_index not in outputs)
     table_sizes = (len(x.reference.inline_data or b"") for items in table.values() for x in items)

@@ -55,7 +55,9 @@ def import_outputs(run: ActiveRun, imports: RunImports) -> None:
         _import_output(run, task_index, output)
     # No task can recompute a referenced output.
     reused_indices = imports.reused_outputs.keys() - imports.referenced_outputs.keys()
-    _mark_temporary_imports(run, {index: imports.reused_outputs[index] for index in reused_indices})
+    _mark_temporary_imports(
+        run, {x: imports.reused_outputs[x] for x in iterate_in_slices(reused_indices)}
+    )
     run.record.plan.task_seeds = {}  # The logged plan has the same dict.
     assign_reuse_seeds(run, imports.reused_outputs, range(run.record.plan.task_count))
     if imports.reuse_table:
@@ -106,7 +108,7 @@ def reuse_returned_tasks(
 def _mark_temporary_imports(run: ActiveRun, outputs: dict[int, ImportedOutput]) -> None:
     """An output may be released before the run's completion only if its inputs can be restored."""
     unrestorable_indices = set[int]()
-    for task_index, output in sorted(outputs.items()):
+    for task_index, output in iterate_in_slices(sorted(outputs.items())):
         reference = output.reference
         has_inputs = unrestorable_indices.isdisjoint(run.get_inputs(task_index))
         if output.is_temporary and reference.is_stored:
