@@ -55,13 +55,15 @@ In one process, in ms of CPU: an idle check takes 0.0002, a new leader's heap 6,
 The metrics take 104 in slices of 500 pipelines, and 10 to encode.
 
 **All due in the same second** (`--burst-delay 130`), 10,000 schedules are 10,000 submissions. At most eight are in flight.
-In one run at a load average of 200, each had exactly one run, and the last was saved after 78 s. Meanwhile another user's runs of one task took 283 ms at p50 and 1.4 s at p99.
+In one run at a load average of 200, each had exactly one run, and the last was saved after 78 s. Meanwhile another user's runs of one task took 283 ms at p50 and 1.4 s at p99. A second run had 63 s, 175 ms and 1.3 s.
 I did not separate the leader's share of that from the four slots' and the machine's.
 
 ## What the tests found
 
 - The simulator's scenario `schedules` runs the production `ScheduleRunner`, with steps of one clock and of all. Its first version exempted changing schedules from one check,
   because a registration that overtakes a firing could list a time as missed that had run. The step now passes over such a time, and the exemption is gone.
+- Two of 800 seeds never caught up. With one replica down and one clock 11 days behind, a registration took the lower of two times, so its schedule began in the past.
+  The lower time is safe for a firing, and wrong for a start. The registering client's clock now stands in for an unknown one, and can only decide between the known ones.
 - By reading: a skip that returns to the queue before its run can be followed by another skip, forever, if the log is slower than the schedule. So one firing keeps its time until it has its run.
 - A fourth link made the dashboard's navigation wider than a screen of 360 pixels.
 

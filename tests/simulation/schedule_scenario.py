@@ -72,14 +72,14 @@ class ScheduleStore(StoreApplication):
         batcher = SimpleNamespace(execute_operation=partial(PendingOutcome, self))
         self.runner = schedule_runner.ScheduleRunner(self.state.pipelines, clocks, batcher, self)
 
-    def get_time(self):
+    def get_time(self, client_time=None):
         system, own_index = self._system, self._replica.replica_index
         times = [
             system.read_clock(replica.replica_index)
             for replica in system.shard.replicas
             if replica.replica_index == own_index or replica.core
         ]
-        return schedule_queue.compute_majority_time(times, len(system.shard.replicas))
+        return schedule_queue.compute_majority_time(times, len(system.shard.replicas), client_time)
 
     async def submit_run(self, principal, request, issue_token, source):
         if self._clock.draw_boolean(self._system.refusal_rate):
@@ -93,7 +93,7 @@ class ScheduleStore(StoreApplication):
 
     def register_pipeline(self, definition, receipts, on_outcome):
         """As in production, another step may enter the log after the time is read."""
-        if self.gateway is None or (now := self.get_time()) is None:
+        if self.gateway is None or (now := self.get_time(self._system.read_clock(None))) is None:
             return
         gateway, runner = self.gateway, self.runner
         first_time = compute_first_time(definition.schedule, "UTC", int(now))

@@ -21,7 +21,7 @@ def ignore_handled_times():
 
 
 def trust_fastest_clock():
-    return patch.object(schedule_queue, "compute_majority_time", lambda times, count: max(times))
+    return patch.object(schedule_queue, "compute_majority_time", lambda times, *_: max(times))
 
 
 def omit_code_from_snapshots():
@@ -40,3 +40,8 @@ def test_seeded_bug_is_caught(inject_bug, expected_message):
     with inject_bug(), pytest.raises(AssertionError, match=expected_message):
         for seed in range(300):
             simulate_schedules(seed)
+
+
+@pytest.mark.parametrize("seed", [318, 375])
+def test_registration_with_one_replica_down_and_one_clock_behind(seed):
+    assert simulate_schedules(seed)["missed times"] < 1000

@@ -105,6 +105,13 @@ def test_majority_time(times, replica_count, expected):
     assert compute_majority_time(times, replica_count) == expected
 
 
+@pytest.mark.parametrize(
+    ("times", "expected"), [([1, 9], 8), ([9, 99], 9), ([1, 2], 2), ([1, 2, 9], 2), ([9], None)]
+)
+def test_client_clock_only_decides_between_known_clocks(times, expected):
+    assert compute_majority_time(times, 3, client_time=8) == expected
+
+
 @pytest.fixture
 def table():
     return PipelineTable(ApplyContext(None), PipelineSnapshot())

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, TypedDict
 
@@ -115,7 +116,7 @@ class Registration:
                 PIPELINE_SHARD_INDEX, dict(blobs), deadline.remaining_s
             )
             tokens = router.blob_client.list_read_tokens(self._graph.plan.stored_blob_ids)
-            request = messages.RegisterPipeline(self._definition, receipts, tokens)
+            request = messages.RegisterPipeline(self._definition, receipts, tokens, time.time())
             try:
                 info: PipelineInfo = await router.call(
                     PIPELINE_SHARD_INDEX, request, PipelineInfo, deadline.remaining_s

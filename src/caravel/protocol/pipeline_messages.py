@@ -70,6 +70,7 @@ class RegisterPipeline(Message):
     definition: PipelineDefinition
     receipts: list[BlobReceipt]
     read_tokens: list[bytes]
+    client_time: float  # Stands in for the clock of a replica that is down.
 
 
 class SubmitPipeline(Message):

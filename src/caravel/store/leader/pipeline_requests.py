@@ -123,7 +123,7 @@ class PipelineRequests:
             submission = build_submission(definition, generate_run_id(self._shard_index), b"")
             submission.read_tokens = request.read_tokens
             require_plan_tokens(signing_key, principal, submission)
-            next_run_at = await self._compute_first_time(definition)
+            next_run_at = await self._compute_first_time(definition, request.client_time)
             await self._submissions.check_submission(submission)
             await self._batcher.execute_operation(
                 PutPipeline(definition, principal.credential_id, request.receipts, next_run_at)
@@ -153,7 +153,9 @@ class PipelineRequests:
             )
         parse_time_zone(definition.time_zone)
 
-    async def _compute_first_time(self, definition: PipelineDefinition) -> int | None:
+    async def _compute_first_time(
+        self, definition: PipelineDefinition, client_time: float
+    ) -> int | None:
         if definition.schedule is None:
             return None
         try:
@@ -163,7 +165,7 @@ class PipelineRequests:
                 f"a schedule passes no arguments, but {error}; give them defaults, or register a "
                 "functools.partial"
             ) from None
-        now = int(await self._schedules.clocks.read_time())
+        now = int(await self._schedules.clocks.read_time(client_time))
         previous = self._table.pipelines.get(definition.name)
         after = max(now, previous.handled_until if previous else 0)
         return compute_first_time(definition.schedule, definition.time_zone, after)

@@ -27,7 +27,7 @@ class ReplicaClocks:
         self._requests: dict[int, asyncio.Task[None]] = {}  # In flight, by member ID.
         self._next_sample_time = 0.0
 
-    def get_time(self) -> float | None:
+    def get_time(self, client_time: float | None = None) -> float | None:
         """Return None until the clocks of a majority are known."""
         now, voters = time.monotonic(), self._raft.latest_membership.list_voters()
         own_id = self._raft.member_id
@@ -39,15 +39,16 @@ class ReplicaClocks:
         times = {index: now + offset_s for index, offset_s in self._offsets_s.items()}
         times |= {x.replica_index: time.time() for x in voters if x.member_id == own_id}
         indices = {voter.replica_index for voter in voters}
-        return compute_majority_time(map(times.__getitem__, indices & times.keys()), len(indices))
+        known_times = map(times.__getitem__, indices & times.keys())
+        return compute_majority_time(known_times, len(indices), client_time)
 
-    async def read_time(self) -> float:
+    async def read_time(self, client_time: float) -> float:
         """Like `get_time`, but wait for the replies: the last samples may be days old."""
         while True:
             self.get_time()
             if self._requests:
                 await asyncio.wait(self._requests.values(), timeout=SAMPLE_WAIT_S)
-            if (now := self.get_time()) is not None:
+            if (now := self.get_time(client_time)) is not None:
                 return now
             await asyncio.sleep(SAMPLE_WAIT_S)
 

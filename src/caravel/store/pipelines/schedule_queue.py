@@ -1,6 +1,7 @@
 """A leader's choice of the next scheduled time to run or to skip. It does no I/O."""
 
 import heapq
+import math
 from collections.abc import Iterable
 
 from caravel.protocol.schedules import compute_next_time
@@ -12,13 +13,19 @@ OUTAGE_DURATION_S = 30
 MAX_SKIPPED_TIME_COUNT = 64  # In one command, which bounds its time on the event loop.
 
 
-def compute_majority_time(clock_times: Iterable[float], replica_count: int) -> float | None:
+def compute_majority_time(
+    clock_times: Iterable[float], replica_count: int, client_time: float | None = None
+) -> float | None:
     """Return the latest time that a majority of the clocks have reached, or None if unknown.
 
-    With the times of all replicas, that is their median.
+    With the times of all replicas, that is their median. Otherwise it can be far too low, so a
+    registration passes `client_time`, which decides between the known clocks.
     """
-    times = sorted(clock_times, reverse=True)
-    return times[replica_count // 2] if len(times) > replica_count // 2 else None
+    if len(times := list(clock_times)) <= replica_count // 2:
+        return None
+    if client_time is not None and math.isfinite(client_time):
+        times += [client_time] * (replica_count - len(times))
+    return sorted(times, reverse=True)[replica_count // 2]
 
 
 def build_schedule_step(pipeline: Pipeline, now: float) -> AdvanceSchedule:
