@@ -43,6 +43,20 @@ up to 600 tasks, and 150, 1,500 and 150 tasks/s for 120, 180 and 300 s. The work
 `python -m benchmarks.autoscaling` runs the mix on up to 12 workers of 8 slots, on 3 cores. The first attempts shared those cores with tests, and show only that:
 p99 was 34.7 and 4.8 for the scaled fleet, and 14.2 for the fixed one, on the same arrivals.
 
+No idle cores were available later either: the whole test suite ran on them at a lower priority. So the load was reduced, to 8 workers, runs of up to 48 tasks, and 10, 100 and
+10 tasks/s for 15, 35 and 50 s. The down delay was 15 s. The fleets alternated, on new seeds, and every result was right.
+
+| Seed | Runs | Fixed: worker-seconds | p50 / p99 | Scaled from 0: worker-seconds | p50 / p99 |
+|---|---|---|---|---|---|
+| 21 | 116 | 800 | 1.76 / 2.51 | 615 | 3.40 / 5.96 |
+| 22 | 101 | 800 | 1.60 / 2.51 | 540 | 1.71 / 3.37 |
+| 23 | 119 | 800 | 1.47 / 2.18 | 569 | 3.08 / 4.65 |
+| Pooled | 336 | 2,400 | 1.60 / 2.51 | 1,724 | 2.94 / 5.68 |
+
+Scaling saved 28% of the worker-seconds, and more than doubled p99. The work itself was 702 worker-seconds. That is far worse than the model, and 336 runs are too few for a p99.
+In each trial all 8 workers had been started within 4 s of the step, yet with two seeds the whole peak was twice as slow. The likely cause is that workers which start on saturated cores are
+late and cold, and the backlog then outlasts a peak of 35 s. That was not verified. Repeat it on idle cores, with a longer peak.
+
 ## Start commands
 
 A worker does not say which command started it, and a command may be the worker or return at once. So starts are only counted: a new worker ends the oldest, and a failed
