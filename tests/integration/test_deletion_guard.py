@@ -264,8 +264,10 @@ class SlottedLock:
 def test_new_object_with_the_address_and_path_of_a_copy_deletes_its_file(tmp_path):
     copy_ids = set(map(id, caravel.run_sequential(create_locks.bind(tmp_path))))
     gc.collect()
-    locks = [SlottedLock(tmp_path) for _ in range(10_000)]
-    lock = next(item for item in locks if id(item) in copy_ids)
+    locks = []
+    while id(lock := SlottedLock(tmp_path)) not in copy_ids:  # Earlier tests leave free blocks too.
+        locks.append(lock)
+        assert len(locks) < 2_000_000
     (tmp_path / "lock").touch()
     lock.__del__()
     assert not (tmp_path / "lock").exists()

@@ -144,7 +144,7 @@ def test_waiting_gpu_tasks_leave_the_other_slots_free_and_are_reported(cluster, 
     assert get_pool(client, "gpu").resources == {"gpu": 4, "license": 2}
     options = "--cluster", cluster.cluster_file
     wait_until(lambda: "pool=single, 1/1 gpu busy" in run_caravel("nodes", *options).stdout)
-    rows = map(str.split, run_caravel("pools", *options).stdout.splitlines())
+    rows = [line.split()[:6] for line in run_caravel("pools", *options).stdout.splitlines()]
     assert ["single", "1", "2", "gpu=1", "1", "3"] in rows
     (tmp_path / "release").touch()
     assert blocking_run.wait(TIMEOUT_S) == waiting_run.wait(TIMEOUT_S) == "completed"

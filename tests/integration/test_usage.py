@@ -32,7 +32,7 @@ def test_usage_survives_deletion_and_a_restart_of_all_shards(tmp_path):
         client.submit(add.bind(1, 2), user="bob").wait()
         ada, bob = client.list_usage()
         assert (ada.user, ada.run_count, ada.task_count) == ("ada", 6, 18)
-        slot_s = sum(2 * (task.finished_at - task.started_at) for task in tasks)
+        slot_s = sum(2 * (x.finished_at - x.started_at - x.suspended_s) for x in tasks)
         wait_s = sum(x.started_at - x.fetch_s - x.load_s - x.ready_at for x in tasks)
         assert (ada.slot_s, ada.wait_s) == pytest.approx((slot_s, wait_s), abs=1e-3)
         assert ada.stored_size == sum(task.size for task in tasks) > 18 * OUTPUT_SIZE

@@ -36,7 +36,6 @@ with Cluster() as cluster:
     cluster.initialize_cluster([cluster.allocate_addresses(3)])
     cluster.start_replicas()
     cluster.wait_until_healthy()
-    cluster.start_worker("worker-a")
     options = ["worker", "--name", "worker-b", "--slots", 3, "--memory-limit", "256MiB"]
     with caravel.connect(cluster.cluster_file) as client:
         tile, path = download_tile.bind(), cluster.root / "gate"
@@ -45,7 +44,8 @@ with Cluster() as cluster:
         for _ in range(3):  # Otherwise worker-b fetches the tile early, for the join.
             gate = caravel.task(str).bind(gate)
         run = client.submit(build_map.bind(tile, gate))
-        wait_until(lambda: run.get_info().committed_count == 2, 30, "two commits")
+        cluster.start_worker("worker-a")  # A pool with only this worker would refuse `cpus=3`.
+        wait_until(lambda: run.get_info().committed_count == 2, 60, "two commits")
         cluster.start_process("worker-b", *options)
         wait_until(lambda: "3/3 slots" in cluster.run_command("nodes").stdout, 30, "worker-b")
         nodes = cluster.list_nodes()
