@@ -16,6 +16,7 @@ from _users import issue_user_file, start_multi_user_cluster
 import caravel
 
 CALL_COUNT = 60_000
+TIMEOUT_S = 200  # The calls take over 10 s of the client's CPU time.
 GROUP_SIZE = 20_000 if IS_CONTROL else CALL_COUNT
 
 
@@ -32,7 +33,7 @@ async def get_runs(cluster_file, run_id):
     outcomes = collections.Counter()
     async with caravel.connect_async(cluster_file) as client:
         for _ in range(CALL_COUNT // GROUP_SIZE):
-            calls = (client.get_run(run_id) for _ in range(GROUP_SIZE))
+            calls = (client.get_run(run_id, timeout=TIMEOUT_S) for _ in range(GROUP_SIZE))
             results = await asyncio.gather(*calls, return_exceptions=True)
             outcomes.update(type(result).__name__ for result in results)
     return outcomes
