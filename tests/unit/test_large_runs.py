@@ -146,6 +146,7 @@ def test_tasks_become_ready_one_segment_at_a_time(shard, inputs):
         ready_counts.append(len(shard.record.assignments))
     assert ready_counts == [4, 8, 10, 10]
     assert shard.record.epochs == [1] * len(inputs)
+    assert len(set(shard.record.ready_indices[1:])) == 1
 
 
 @run_in_event_loop

@@ -3,6 +3,8 @@
 So no log entry, offer or worker's queue has all of them. See journal/large-runs.md.
 """
 
+from collections.abc import Sequence
+
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.structs import Message
 from caravel.store.runs.record import DeferredTasks
@@ -33,37 +35,52 @@ def advance_run(run: ActiveRun) -> None:
     tasks = record.deferred_tasks[position := indices.index(min(indices))]
     start = tasks.start
     if tasks.input_index is None:
-        tasks.start = _start_next_roots(run, start, tasks.stop, segment_size)
+        tasks.start = _start_next_roots(run, tasks, segment_size)
     else:
         # If a restore has returned a graph, its last task has taken over the successors.
         successors = run.get_successors(run.graph.get_result_index(tasks.input_index))
         tasks.start = min(start + segment_size, tasks.stop)
-        run.decrement_counters(successors[start : tasks.start], None, None)
+        _release_successors(run, successors[start : tasks.start], tasks.log_index)
     if tasks.start == tasks.stop:
         del record.deferred_tasks[position]
     run.finish_if_done()
 
 
-def _start_next_roots(run: ActiveRun, start: int, stop: int, max_count: int) -> int:
+def _release_successors(run: ActiveRun, task_indices: Sequence[int], log_index: int) -> None:
+    """A task counts as ready from the commit of its last input, as in a small run."""
+    ready_indices, commits = run.record.ready_indices, run.record.commits
+    run.decrement_counters(task_indices, None, None)
+    for task_index in task_indices:
+        if ready_indices[task_index] == run.context.log_index:
+            ready_index = log_index
+            for input_index in run.get_inputs(task_index):
+                if (commit := commits[input_index]) and commit.log_index > ready_index:
+                    ready_index = commit.log_index
+            ready_indices[task_index] = ready_index
+
+
+def _start_next_roots(run: ActiveRun, tasks: DeferredTasks, max_count: int) -> int:
     """Return the index of the first task that was not inspected."""
     record, root_indices = run.record, list[int]()
-    stop = min(stop, start + _SCANNED_SEGMENT_COUNT * max_count)
+    start, stop = tasks.start, min(tasks.stop, tasks.start + _SCANNED_SEGMENT_COUNT * max_count)
     for index, count in enumerate(record.pending_input_counts[start:stop], start):
         if not count and record.ready_indices[index] is None:
             if len(root_indices) == max_count:
                 stop = index
                 break
             root_indices.append(index)
-    run.start_roots(root_indices)
+    run.start_roots(root_indices, tasks.log_index)
     return stop
 
 
 def start_run(run: ActiveRun) -> None:
     """Make the first roots of a new run ready."""
-    record = run.record
+    record, log_index = run.record, run.context.log_index
     if 0 < run.context.rules.segment_task_count < len(record.outputs):
-        record.deferred_tasks.append(DeferredTasks(None, 0, len(record.outputs)))
+        record.deferred_tasks.append(DeferredTasks(None, 0, len(record.outputs), log_index))
         advance_run(run)
     else:
-        run.start_roots([x for x, count in enumerate(record.pending_input_counts) if not count])
+        run.start_roots(
+            [x for x, count in enumerate(record.pending_input_counts) if not count], log_index
+        )
         run.finish_if_done()

@@ -152,6 +152,7 @@ class DeferredTasks(Record):
     input_index: int | None
     start: int
     stop: int
+    log_index: int  # Of the entry that deferred them.
 
 
 class RunRecord(Record):

@@ -149,8 +149,8 @@ class ActiveRun:
                 spec.max_inline_size = self.inline_sizes.max_sizes[True]
         return spec
 
-    def start_roots(self, root_indices: list[int]) -> None:
-        record, log_index = self.record, self.context.log_index
+    def start_roots(self, root_indices: list[int], log_index: int) -> None:
+        record = self.record
         for task_index in root_indices:
             record.ready_indices[task_index] = log_index
             self.ownership.assign_task(task_index, None)
@@ -339,7 +339,8 @@ class ActiveRun:
         """Return the successors that wait for no other input. They are ready and `owner`'s."""
         successors = self.graph.get_successors(task_index)
         if len(successors) > (max_count := self.context.rules.segment_task_count) > 0:
-            self.record.deferred_tasks.append(DeferredTasks(task_index, max_count, len(successors)))
+            tasks = DeferredTasks(task_index, max_count, len(successors), self.context.log_index)
+            self.record.deferred_tasks.append(tasks)
             self.context.deferring_run_ids.append(self.run_id)
             successors = successors[:max_count]
         return self.decrement_counters(successors, task_index, owner)
