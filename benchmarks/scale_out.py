@@ -45,7 +45,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--slots", type=int, default=8, help="per worker")
     parser.add_argument("--memory-limit", help="per worker, as for `caravel worker`")
     parser.add_argument("--shards", type=int, help="default: one per store machine")
-    parser.add_argument("--fault", choices=["none", "kill-worker"], default="kill-worker")
+    parser.add_argument(
+        "--fault",
+        choices=["none", "kill-worker", "stop-machines"],
+        default="kill-worker",
+        help="the last stops a fifth of the workers' machines, and later a third of the store's",
+    )
     add_mix_arguments(parser)
     parser.set_defaults(engine="caravel")
     options = parser.parse_args()

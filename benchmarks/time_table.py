@@ -15,6 +15,7 @@ from benchmarks.harness.table_figures import compute_table_figures, summarize_la
 
 # Each row's label, the path to its figures, and the template of a cell.
 PERCENTILES = "{p50:.2f} / {p99:.2f}"
+DELAYS = "{run_count}; {p50:.1f} / {max:.1f}"
 STAGE_TIMES = "{0:.1f} / {1:.1f} / {2:.1f}"
 UTILIZATIONS = "{cpu:.0%}, {sending:.0%} / {receiving:.0%}, {disk:.0%}, {steal:.0%}"
 PATH_ROWS = [
@@ -38,6 +39,8 @@ ROWS = [
     ("Slowdown, p90 / maximum", "slowdown", "{p90:.2f} / {max:.2f}"),
     ("The limit's slowdown", "limit_slowdown", PERCENTILES),
     ("Ideal slowdown, without links", "ideal_slowdown", PERCENTILES),
+    ("Runs active when workers stopped; their delay, p50 / maximum, s", "outages.worker", DELAYS),
+    ("Likewise, when store machines stopped", "outages.store", DELAYS),
     ("A worker's mean link, MB/s", "link_mb_per_s", "{0:.0f}"),
     (
         "**Wide runs:** when 50% / 90% / all of a stage's workers had finished, s",

@@ -47,5 +47,7 @@ I traced the 13 slowest runs of each "after" measurement [on 91 machines](stripe
 | **Under 64 MB, and a lead of 1.5** | 1.905 | 2.75 | 3.70 | 3.11 | 3.55 |
 | Seeds 31 to 34, held out: unchanged | 1.894 | 2.72 | 3.88 | 3.20 | 3.57 |
 | With that lead | 1.875 | 2.59 | 3.92 | 3.12 | 3.56 |
+| 1,000 workers, 26 shards, 10 s, seeds 41 to 43, only 379 runs: unchanged | 1.983 | 3.05 | 3.51 | 3.51 | 3.36 |
+| With that lead | 1.939 | 2.95 | 3.58 | 3.30 | 3.42 |
 
-The lead gains 0.02 in the mean and about 0.1 at p90, and **nothing at p99**, which is Seismology's one link. It was kept, with a quarter second of the link in place of 64 MB. It has not run on machines.
+The lead gains 0.02 to 0.04 in the mean and about 0.1 at p90, and **nothing at p99**, which is Seismology's one link. It was kept, with a quarter second of the link in place of 64 MB. It has not run on machines.

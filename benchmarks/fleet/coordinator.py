@@ -17,6 +17,7 @@ import numpy as np
 
 import caravel
 from benchmarks.engines.caravel_clusters import REPLICA_COUNT, RunningCluster
+from benchmarks.fleet.outages import Outage, plan_outages
 from benchmarks.fleet.records import (
     CLUSTER_FILE_NAME,
     SETUP_TIMEOUT_S,
@@ -53,6 +54,7 @@ class Coordinator:
         self._directory = directory
         self._cluster = RunningCluster(str(directory / CLUSTER_FILE_NAME))
         self._machines: dict[Connection, Registration] = {}
+        self._outages: dict[tuple[str, int], Outage] = {}
         self._created_at = time.monotonic()
 
     def run_measurement(self) -> Measurement:
@@ -123,8 +125,13 @@ class Coordinator:
     def _send_assignments(self) -> None:
         replicas, archives = self._create_cluster()
         generator = random.Random(self._options.seed)
-        offsets_s = list_fault_offsets_s(self._options) if self._options.fault != "none" else []
+        offsets_s = (
+            list_fault_offsets_s(self._options) if self._options.fault == "kill-worker" else []
+        )
         victims = {offset_s: generator.choice(self._select("worker")) for offset_s in offsets_s}
+        if self._options.fault == "stop-machines":
+            counts = {role: len(self._select(role)) for role in ROLES}
+            self._outages = plan_outages(counts, self._options.duration, generator)
         hosts = [machine.host for machine in self._machines.values()]
         generator.shuffle(hosts)
         link_test_time = time.time() + BROADCAST_DELAY_S + CONNECTION_DELAY_S
@@ -142,6 +149,7 @@ class Coordinator:
                     link_peers=[*hosts[position + 1 :], *hosts[:position]][:LINK_PEER_COUNT],
                     link_test_time=link_test_time,
                     reference_probe_s=self._options.reference_probe_s,
+                    outage=self._outages.get((role, role_index)),
                 )
                 broadcast_record([connection], assignment)
 
@@ -200,6 +208,9 @@ class Coordinator:
             counters=counters,
             fault_times=sorted(item for result in results.values() for item in result.fault_times),
             link_mb_per_s=link_mb_per_s,
+            outage_times={
+                role: start_time + item.start_s for (role, _), item in self._outages.items()
+            },
         )
 
 

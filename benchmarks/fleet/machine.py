@@ -16,6 +16,7 @@ from pathlib import Path
 import psutil
 
 from benchmarks.engines.caravel_clusters import list_node_processes
+from benchmarks.fleet.outages import stop_nodes_until
 from benchmarks.fleet.records import (
     CLUSTER_FILE_NAME,
     LINK_TEST_DURATION_S,
@@ -145,7 +146,10 @@ def run_nodes(
     def list_roles() -> dict[int, str]:
         return list_node_processes(supervisor_ids)
 
-    def kill_workers() -> None:
+    def inject_faults() -> None:
+        if outage := assignment.outage:
+            sleep_until(start_time + outage.start_s)
+            stop_nodes_until(supervisor_ids, start_time + outage.end_s)
         for offset_s in assignment.kill_offsets_s:
             sleep_until(start_time + offset_s)
             process_id = random.choice(list(list_roles()))
@@ -154,7 +158,7 @@ def run_nodes(
 
     with start_supervisors(directory, commands) as supervisor_ids:
         start_time = wait_for_start_time(options, connection, machine)
-        threading.Thread(target=kill_workers, daemon=True).start()
+        threading.Thread(target=inject_faults, daemon=True).start()
         with measure_machine(machine, start_time, list_roles):
             connection.recv_bytes()
         machine.log_text = read_log_tail(directory)

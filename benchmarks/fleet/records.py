@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.fleet.outages import Outage
 from benchmarks.harness.load import RunOutcome
 from benchmarks.harness.machines import Machine
 
@@ -40,6 +41,7 @@ class Assignment(msgspec.Struct):
     link_peers: list[str]
     link_test_time: float
     reference_probe_s: float
+    outage: Outage | None
 
 
 class MachineResult(msgspec.Struct):

@@ -25,6 +25,8 @@ from benchmarks.workloads.workflow import Graph, Workflow
 
 SLOWEST_RUN_COUNT = 5
 BUILD_LEAD_S = 1.0
+# A run that is active in this period after a fault counts as exposed to it.
+EXPOSURE_S = 1.0
 CLIENT_GC_THRESHOLD = 100_000
 WARM_UP_TASK_DURATION_S = 1.0
 MAX_CHECKSUM_PROCESS_COUNT = 16
@@ -49,6 +51,9 @@ class RunOutcome:
         self.task_count = len(workflow.shape)
         self.work_s = sum(workflow.durations_s)
         self.critical_path_s = workflow.compute_critical_path_s()
+
+    def is_exposed_to_fault(self, offset_s: float) -> bool:
+        return -EXPOSURE_S < offset_s - self.arrival_s < self.latency_s
 
     def compute_lower_bound_s(self, slot_count: int) -> float:
         return max(self.critical_path_s, self.work_s / slot_count)

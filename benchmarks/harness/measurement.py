@@ -47,6 +47,7 @@ class Measurement(msgspec.Struct):
     counters: dict[str, float]
     fault_times: list[float]
     link_mb_per_s: float | None  # The workers' mean. None on loopback.
+    outage_times: dict[str, float] = {}  # By the role of the machines that then stopped together.
 
     @property
     def slot_count(self) -> int:

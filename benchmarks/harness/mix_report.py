@@ -15,8 +15,6 @@ from benchmarks.workloads.continent import CONTINENT_USER, SMALL_RUN_SLOT_FRACTI
 from benchmarks.workloads.scenarios import FLOOD_USER
 
 SMALL_RUN_SIZE = 100
-# A run that is active in this period after a fault counts as exposed to it.
-EXPOSURE_S = 1.0
 
 
 def summarize_measurement(measurement: Measurement) -> dict[str, Any]:
@@ -217,11 +215,7 @@ def summarize_faults(
     takeovers_s, net_takeovers_s, first_takeovers_s = [], [], []
     for outcome, ideal_latency_s in zip(outcomes, ideal_latencies_s, strict=True):
         delay_s = outcome.latency_s - ideal_latency_s
-        arrival_time = start_time + outcome.arrival_s
-        is_exposed = any(
-            -EXPOSURE_S < fault_time - arrival_time < outcome.latency_s
-            for fault_time in fault_times
-        )
+        is_exposed = any(outcome.is_exposed_to_fault(item - start_time) for item in fault_times)
         (exposed_delays_s if is_exposed else other_delays_s).append(delay_s)
         if outcome.details.get("is_touched"):
             touched_delays_s.append(delay_s)

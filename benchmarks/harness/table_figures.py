@@ -26,6 +26,7 @@ def compute_table_figures(measurement: Measurement) -> dict[str, Any]:
         for role in MACHINE_ROLES
         if measurement.list_machines(role)
     }
+    figures["outages"] = summarize_outages(measurement)
     figures["per_task"] = compute_costs_per_task(measurement)
     return figures
 
@@ -55,6 +56,19 @@ def summarize_latencies(measurements: list[Measurement]) -> dict[str, Any]:
         "offered_slot_fraction": work_s / capacity_s,
         **{name: summarize_samples(values) for name, values in samples.items()},
     }
+
+
+def summarize_outages(measurement: Measurement) -> dict[str, dict[str, float]]:
+    """Return the delays, against the ideal scheduler, of the runs that were active at each one."""
+    figures = {}
+    runs = list(zip(measurement.outcomes, measurement.references.ideal_latencies_s, strict=True))
+    for role, outage_time in measurement.outage_times.items():
+        offset_s = outage_time - measurement.start_time
+        if delays_s := [
+            x.latency_s - ideal_s for x, ideal_s in runs if x.is_exposed_to_fault(offset_s)
+        ]:
+            figures[role] = summarize_samples(delays_s) | {"run_count": len(delays_s)}
+    return figures
 
 
 def summarize_tasks(measurement: Measurement) -> dict[str, Any]:
