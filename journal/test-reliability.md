@@ -219,3 +219,20 @@ The other changes come from reading:
 Rejected: a session for each pytest process, cgroups and a `tmpfs`. Executors have a lower priority than their worker, so a smaller share starves them, and the disk was not the cause.
 
 Verdicts that are a documented time remain, such as the 10 s of `large_deletion_leaks_blobs.py` and `result_timeout_omits_download.py`. The latter took 10.1 s with seven runnable processes per core.
+
+### A run of CI on a starved machine
+
+One run shared its cores with other tests, and its longest tests took three to six times as long as usual. Besides deterministic failures, these failed:
+
+| Test | Cause | Change |
+|---|---|---|
+| `drain_abandons_outputs_in_short_outage.py` | Its submission had to precede the connection of a worker that is too small. | The worker starts afterwards. |
+| `request_burst_livelocks_shard.py` | Its client needs over 10 s of CPU time, and the calls had 60 s. | They have 200 s. 0.4.0 still answers none. |
+| A seeded bug of Raft | Its search takes 50 to 90 s of CPU time. | The file's timeout is 900 s. |
+| `test_new_object_with_the_address_and_path_of_a_copy_deletes_its_file` | Probably earlier tests had left over 10,000 free blocks of that size. Not reproduced. | It allocates until an address repeats. |
+
+Suspension could let a run pass a task that a test uses to hold a slot. We ran 156 such tests with a limit of 0.03 s for a long task, and almost no condition on urgency.
+Only `test_usage.py` failed for that reason, since its expected sum included suspended time.
+
+On 0.4.0 the changed `large_deletion_leaks_blobs.py` fails both checks, with 14,464 blobs and 82 s. The changed scripts of N16, N155 and N360 fail there too.
+That of N362 stops in its setup there, and that of N426 was not run on an earlier source.
