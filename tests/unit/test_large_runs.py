@@ -47,7 +47,7 @@ from caravel.store.state import ShardSnapshot, ShardState
 from tests.data_support import run_in_event_loop
 from tests.run_driver import build_plan, build_template
 
-SEGMENT_TASK_COUNT = 4
+SEGMENT_TASK_COUNT = 8
 RULES = replace(CURRENT_RULES, segment_task_count=SEGMENT_TASK_COUNT)
 RUN_ID = f"{1:028x}"
 RECEIPTS = [BlobReceipt(0, 7, 0)]
@@ -134,7 +134,7 @@ def test_malformed_packed_plan_is_refused(fields, error_type):
 
 
 @pytest.mark.parametrize("inputs", [FLAT_INPUTS, FAN_OUT_INPUTS])
-def test_tasks_become_ready_one_segment_at_a_time(shard, inputs):
+def test_tasks_become_ready_in_bounded_steps(shard, inputs):
     shard.apply_operation(build_add_run(inputs))
     if inputs is FAN_OUT_INPUTS:
         shard.apply_commands(AdvanceRun(RUN_ID))

@@ -38,6 +38,7 @@ class Leader:
 
 @pytest.fixture
 def leader(monkeypatch):
+    monkeypatch.setattr(run_windows.limits, "SEGMENT_TASK_COUNT", MIN_WINDOW_COST)
     monkeypatch.setattr(run_windows, "time", leader := Leader())
     return leader
 

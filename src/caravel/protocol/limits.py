@@ -15,8 +15,8 @@ MAX_PLAN_SIZE = 192 * MIB
 MAX_RETURNED_TASK_COUNT = 250_000
 MAX_RETURNED_EDGE_COUNT = 2_000_000
 MAX_RETURNED_PLAN_SIZE = 30 * MIB
-# The store handles a run with more tasks in slices, and makes this many ready in one log entry.
-SEGMENT_TASK_COUNT = 4096
+# The store handles a run with more tasks in slices, and one log entry makes half as many ready.
+SEGMENT_TASK_COUNT = 8192
 MAX_NAME_LENGTH = 256
 MAX_PRIORITY = 100
 MAX_RETRY_COUNT = 100

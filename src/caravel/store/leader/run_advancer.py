@@ -12,7 +12,7 @@ from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.table import RunTable
 
 # A run keeps the higher of these numbers of tasks ready.
-MIN_READY_SEGMENT_COUNT = 2
+MIN_READY_SEGMENT_COUNT = 1
 READY_TASKS_PER_SLOT = 32
 # Ready tasks may all wait for one pool, so a run with several also advances at this interval.
 MIXED_RUN_TICK_COUNT = 10

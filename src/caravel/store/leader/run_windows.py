@@ -1,4 +1,4 @@
-"""Bounds the commands that one run has in flight, so that they delay no other run's."""
+"""Bounds the commands that one large run has in flight, so that they delay no other run's."""
 
 import dataclasses
 import math
@@ -6,6 +6,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 
+from caravel.protocol import limits
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, TaskCommand
 from caravel.store.commands import Command, ReleaseWorker
@@ -13,7 +14,7 @@ from caravel.store.runs.run import ActiveRun
 
 # In units of a narrow task's commit, which takes a leader about 40 µs. Between these bounds, the
 # window shrinks while commands take longer than the target, and other runs have commands too.
-MIN_WINDOW_COST = 128  # A run with fewer tasks has no window.
+MIN_WINDOW_COST = 128
 MAX_WINDOW_COST = 1024
 WINDOW_GROWTH_COST = 16
 WINDOW_SHRINK_FACTOR = 0.75
@@ -58,10 +59,12 @@ class RunWindows:
         if run_id is None:
             self._queue_command(command)
             return
-        if run_id != self._last_run_id:
+        if self.windows and run_id != self._last_run_id:
             self._last_run_id, self._has_run_changed = run_id, True
         if (window := self.windows.get(run_id)) is None:
-            if (run := self._get_run(run_id)) and len(run.record.outputs) > MIN_WINDOW_COST:
+            if (run := self._get_run(run_id)) and len(
+                run.record.outputs
+            ) > limits.SEGMENT_TASK_COUNT:
                 self._send_command(self.windows.setdefault(run_id, _Window()), command, run)
             else:
                 self._queue_command(command)

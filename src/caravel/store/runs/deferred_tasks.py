@@ -1,4 +1,4 @@
-"""Makes the roots of a large run, and the readers of a wide fan-out, ready one segment at a time.
+"""Makes the roots of a large run, and the readers of a wide fan-out, ready in bounded steps.
 
 So no log entry, offer or worker's queue has all of them. See journal/large-runs.md.
 """
@@ -10,7 +10,7 @@ from caravel.protocol.structs import Message
 from caravel.store.runs.record import DeferredTasks
 from caravel.store.runs.run import ActiveRun
 
-_SCANNED_SEGMENT_COUNT = 8  # Of the tasks among which one step looks for roots.
+_SCANNED_TASKS_PER_ROOT = 8  # Bounds the tasks among which one step looks for roots.
 
 
 class AdvanceRun(Message):
@@ -28,18 +28,18 @@ def get_next_index(run: ActiveRun, tasks: DeferredTasks) -> int:
 
 def advance_run(run: ActiveRun) -> None:
     """The tasks that become ready have no owner."""
-    record, segment_size = run.record, run.context.rules.segment_task_count
+    record, step_count = run.record, run.context.rules.step_task_count
     if not record.deferred_tasks:
         return
     indices = [get_next_index(run, tasks) for tasks in record.deferred_tasks]
     tasks = record.deferred_tasks[position := indices.index(min(indices))]
     start = tasks.start
     if tasks.input_index is None:
-        tasks.start = _start_next_roots(run, tasks, segment_size)
+        tasks.start = _start_next_roots(run, tasks, step_count)
     else:
         # If a restore has returned a graph, its last task has taken over the successors.
         successors = run.get_successors(run.graph.get_result_index(tasks.input_index))
-        tasks.start = min(start + segment_size, tasks.stop)
+        tasks.start = min(start + step_count, tasks.stop)
         _release_successors(run, successors[start : tasks.start], tasks.log_index)
     if tasks.start == tasks.stop:
         del record.deferred_tasks[position]
@@ -62,7 +62,7 @@ def _release_successors(run: ActiveRun, task_indices: Sequence[int], log_index: 
 def _start_next_roots(run: ActiveRun, tasks: DeferredTasks, max_count: int) -> int:
     """Return the index of the first task that was not inspected."""
     record, root_indices = run.record, list[int]()
-    start, stop = tasks.start, min(tasks.stop, tasks.start + _SCANNED_SEGMENT_COUNT * max_count)
+    start, stop = tasks.start, min(tasks.stop, tasks.start + _SCANNED_TASKS_PER_ROOT * max_count)
     for index, count in enumerate(record.pending_input_counts[start:stop], start):
         if not count and record.ready_indices[index] is None:
             if len(root_indices) == max_count:

@@ -38,6 +38,11 @@ class ApplyRules(FrozenRecord, frozen=True):
     max_total_remainder_size: int = 0  # Of one run. Its specs allow for half of this.
     segment_task_count: int = 0  # See `deferred_tasks`. With 0, no task is deferred.
 
+    @property
+    def step_task_count(self) -> int:
+        """The deferred tasks that one entry makes ready. Their offer takes the leader longest."""
+        return self.segment_task_count // 2
+
 
 CURRENT_RULES = ApplyRules(
     version=5,

@@ -338,7 +338,8 @@ class ActiveRun:
     def decrement_successors(self, task_index: int, owner: WorkerId | None) -> list[int]:
         """Return the successors that wait for no other input. They are ready and `owner`'s."""
         successors = self.graph.get_successors(task_index)
-        if len(successors) > (max_count := self.context.rules.segment_task_count) > 0:
+        if len(successors) > self.context.rules.segment_task_count > 0:
+            max_count = self.context.rules.step_task_count
             tasks = DeferredTasks(task_index, max_count, len(successors), self.context.log_index)
             self.record.deferred_tasks.append(tasks)
             self.context.deferring_run_ids.append(self.run_id)
