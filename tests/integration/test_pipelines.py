@@ -395,3 +395,16 @@ def test_code_survives_a_restore_and_is_freed(tmp_path, use_private_store_ports)
         assert run.replay_task(0) == total
         run.delete()
         wait_until(lambda: count_tables() == 0)
+
+
+def test_registration_and_submission_log_an_unknown_pool(client, name, caplog, monkeypatch):
+    monkeypatch.setattr("caravel.client.pools._CHECK_TIMEOUT_S", 120)
+    client.register_pipeline(name, build_squares)
+    assert "The existing pools are" not in caplog.text
+
+    client.register_pipeline(name, build_squares, pool=f"{name}-a")
+    assert f"pipeline={name!r} will wait: no worker of pool='{name}-a'" in caplog.text
+    assert "'default'" in caplog.text
+    run = client.submit_pipeline(name, {"count": 1}, pool=f"{name}-b")
+    run.cancel()
+    assert f"run {run.id} waits: no worker of pool='{name}-b'" in caplog.text

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import logging
 import os
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -9,6 +10,7 @@ from typing import TYPE_CHECKING, Any, TypedDict
 
 from caravel.client.deadline import Deadline
 from caravel.client.options import SubmitOptions, validate_text
+from caravel.client.pools import describe_unknown_pool, report_unknown_pool
 from caravel.client.router import ShardRouter
 from caravel.protocol import pipeline_messages as messages
 from caravel.protocol.errors import (
@@ -24,6 +26,8 @@ from caravel.protocol.versions import PYTHON_VERSION
 
 if TYPE_CHECKING:
     from caravel.graph.compiler import CompiledGraph
+
+logger = logging.getLogger(__name__)
 
 _REGISTRATION_ID_SIZE = 12
 
@@ -111,6 +115,8 @@ class Registration:
 
         router, deadline, blobs = self._router, Deadline(self._timeout), self._graph.stored_blobs
         await router.ping_leader(PIPELINE_SHARD_INDEX, deadline.remaining_s)  # For its addresses.
+        # After the registration, a scheduled run could already name the pool.
+        warning = await describe_unknown_pool(router, PIPELINE_SHARD_INDEX, self._definition.pool)
         while True:
             receipts = await router.blob_client.upload_blobs(
                 PIPELINE_SHARD_INDEX, dict(blobs), deadline.remaining_s
@@ -121,6 +127,8 @@ class Registration:
                 info: PipelineInfo = await router.call(
                     PIPELINE_SHARD_INDEX, request, PipelineInfo, deadline.remaining_s
                 )
+                if warning:
+                    logger.warning("the runs of pipeline=%r will wait: %s", info.name, warning)
                 return info
             except StaleReceiptsError:
                 router.blob_client.change_literal_replicas()
@@ -160,6 +168,7 @@ async def submit_pipeline(
         is_speculative=values.get("speculative"),
     )
     run_id = await send_until_admitted(router, request, Deadline(options.timeout))
+    await report_unknown_pool(router, {request.pool or DEFAULT_POOL}, run_id)
     return run_id, run_id != request.run_id
 
 

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Iterable
 
 from caravel.client.router import ShardRouter
-from caravel.protocol.client_messages import ListPools, PoolInfo, RunResult, SubmitRun, WatchRun
+from caravel.protocol.client_messages import ListPools, PoolInfo, RunResult, WatchRun
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, get_shard_index
 from caravel.protocol.resources import DEFAULT_POOL, UNKNOWN_POOL_TEXT
@@ -25,16 +25,34 @@ def merge_pools(rows: Iterable[PoolInfo]) -> list[PoolInfo]:
     """Each shard has its own tasks, and all shards have the same workers."""
     pools: dict[str, PoolInfo] = {}
     for row in sorted(rows, key=lambda row: (row.name, -row.worker_count)):
-        if (pool := pools.setdefault(row.name, row)) is not row:
-            pool.running_count += row.running_count
-            pool.ready_count += row.ready_count
-            pool.required_worker_count += row.required_worker_count
+        if (pool := pools.setdefault(row.name, row)) is row:
+            continue
+        # The shards' heartbeats are from different moments, so they can count one slot twice.
+        # One shard's count exceeds `slot_count` only by the tasks of draining workers.
+        max_running_count = max(pool.slot_count, pool.running_count, row.running_count)
+        running_count = pool.running_count + row.running_count
+        pool.running_count = min(running_count, max_running_count)
+        pool.ready_count += row.ready_count + running_count - pool.running_count
+        pool.required_worker_count += row.required_worker_count
+    for pool in pools.values():
+        if not pool.required_worker_count and (pool.ready_count or pool.running_count):
+            pool.required_worker_count = 1.0  # Also while no worker has shown the workers' size.
     return list(pools.values())
 
 
-async def report_unknown_pool(router: ShardRouter, request: SubmitRun, run_id: RunId) -> None:
+async def describe_unknown_pool(router: ShardRouter, shard_index: int, pool: str) -> str | None:
+    """Return a warning if `pool` has had neither a worker nor an unfinished run of the shard."""
+    if pool == DEFAULT_POOL or pool in router.checked_pools:
+        return None
+    with contextlib.suppress(CaravelError):
+        rows = await router.call(shard_index, ListPools(), list[PoolInfo], _CHECK_TIMEOUT_S)
+        if pool not in (names := [row.name for row in rows]):
+            return f"no worker of {pool=} is connected, {UNKNOWN_POOL_TEXT} {names}"
+    return None
+
+
+async def report_unknown_pool(router: ShardRouter, names: set[str], run_id: RunId) -> None:
     """Log a pool that has never had a worker. Its run is saved, since one may yet be started."""
-    names = {template.pool or request.pool for template in request.plan.templates}
     if names == {DEFAULT_POOL} or names <= router.checked_pools:
         return
     with contextlib.suppress(CaravelError):

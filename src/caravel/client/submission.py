@@ -140,7 +140,8 @@ async def submit_compiled_graph(
             request.read_tokens = router.blob_client.list_read_tokens(graph.plan.stored_blob_ids)
         try:
             run_id = await _send_submission(router, request, deadline)
-            await report_unknown_pool(router, request, run_id)
+            pool_names = {template.pool or request.pool for template in graph.plan.templates}
+            await report_unknown_pool(router, pool_names, run_id)
             return run_id, run_id != request.run_id
         except IdempotencyKeyError:  # Only the client can compare an earlier release's fingerprint.
             if keyed_run_id := await find_keyed_run(router, options, deadline):

@@ -110,7 +110,7 @@ function formatResources(workers) {
 function createPoolTable(pools, workers) {
   const rows = pools.map(({ name, worker_count, required_worker_count, running_count, ready_count }) => {
     const members = workers.filter(({ pool }) => pool === name);
-    const requiredCount = Math.max(Math.ceil(required_worker_count - ROUNDING_ERROR), Math.min(ready_count, 1));
+    const requiredCount = Math.max(Math.ceil(required_worker_count - ROUNDING_ERROR), 0);
     const counts = [worker_count, requiredCount, running_count, ready_count].map(formatCount);
     return [name, ...counts, formatSlots(members), formatResources(members)];
   });
