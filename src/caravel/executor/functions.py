@@ -70,6 +70,11 @@ class FunctionCache:
             self._run_ids[function_id] = run_id
         return function.prepare_call()
 
+    def get_guarded_locks(self, key: FunctionKey) -> Sequence[object]:
+        """A run of 0.5.0 or earlier finishes without this guard."""
+        is_guarded = self.environment_spec.refuses_unsafe_copies
+        return self._functions[key[0]].get_locks() if is_guarded else ()
+
     def prove_purity(self, key: FunctionKey) -> PurityProof | None:
         """Return a valid proof for the function that was just prepared, if there is one."""
         return self._functions[key[0]].prove_purity()
@@ -103,7 +108,7 @@ class FunctionCache:
     def _load_environment(self) -> Environment:
         data = self._environment_data
         spec = EnvironmentSpec() if data is None else decode_environment(data)
-        self.context = self.context or ActiveContext(spec.context)
+        self.context = self.context or ActiveContext(spec.context, spec.refuses_unsafe_copies)
         self.environment_spec, running_task.capture_context = spec, self.context.capture_context
         running_task.format_version = spec.output_format_version
         running_task.read_settings = self.context.settings.read_settings

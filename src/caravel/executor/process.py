@@ -20,6 +20,7 @@ from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader, LiteralViews
 from caravel.executor.lazy_imports import LazyImportRecorder
 from caravel.executor.leaks import LeakDetector
+from caravel.executor.lock_guard import check_locked_updates, start_lock_guard, stop_lock_guard
 from caravel.executor.open_writers import flush_writers, has_open_upload
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
@@ -249,16 +250,23 @@ class Executor:
                 self._channel.send_reply(FunctionStarted())
             started_at, start = time(), monotonic()
             self._requests.start_task(self.pid, task)
+            is_exempt = is_pure or task.is_exclusive
+            if locks := () if is_exempt else self.functions.get_guarded_locks(task.function_key):
+                start_lock_guard(locks)
             try:
                 task_modes.enter_modes()
                 result = call_task_function(function, args, kwargs)
             finally:
                 self._requests.end_task()
                 task_modes.defer_modes()
+                if locks:
+                    stop_lock_guard()
             duration_s = self._last_duration_s = monotonic() - start
             if not is_pure and getpid() != self.pid:
                 print(f"a fork of the task, pid={getpid()}, returned, and exits", file=sys.stderr)
                 raise SystemExit  # A fork must not write to the task's destination.
+            if locks:
+                check_locked_updates()
             error_prefix = "cannot serialize the return value: "
             try:
                 output, is_graph = self._serialize_output(task, result), False

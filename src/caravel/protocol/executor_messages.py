@@ -85,6 +85,7 @@ class ExecuteTask(Message):
     # Each bundle, with the selection of each of its parts. The inputs that these replace are empty.
     part_bundles: list[tuple[DataSource, list[int]]] = []
     is_speculative: bool = False
+    is_exclusive: bool = False  # Its function has `max_concurrency=1`.
 
 
 class ExecuteBatch(Message):

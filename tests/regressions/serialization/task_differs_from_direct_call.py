@@ -1,4 +1,5 @@
-# case: K20 known-issue: K20
+# case: K20
+# case: K20_database known-issue: K20
 # case: K21_unlisted_name
 # case: K21_variable
 # case: K21_callback
@@ -49,6 +50,27 @@ PROGRAMS = {
                 PATH.write_text(str(count + 1))
         run = client.submit(increment_count.map(range(8)))
         report_case("K20", 8, get_call_outcome(lambda: run.result(TIMEOUT_S) and int(PATH.read_text())))
+    """,
+    "K20_database": """
+        import os, pathlib, sqlite3, threading, time
+        LOCK = threading.Lock()
+        sqlite3.connect("count.db").executescript("CREATE TABLE counts AS SELECT 0 AS count")
+        pathlib.Path("entered").mkdir()
+        DEADLINE = time.time() + (0 if IS_CONTROL else TIMEOUT_S / 2)
+        def execute_query(query):
+            with sqlite3.connect("count.db", timeout=TIMEOUT_S) as connection:
+                return connection.execute(query).fetchall()
+        @caravel.task(max_concurrency=1 if IS_CONTROL else None)
+        def increment_count(index):
+            with LOCK:
+                [(count,)] = execute_query("SELECT count FROM counts")
+                pathlib.Path("entered", str(index)).touch()
+                while len(os.listdir("entered")) < 2 and time.time() < DEADLINE:
+                    time.sleep(0.05)
+                execute_query(f"UPDATE counts SET count = {count + 1}")
+        run = client.submit(increment_count.map(range(2)))
+        outcome = get_call_outcome(lambda: run.result(TIMEOUT_S) and execute_query("SELECT count FROM counts"))
+        report_case("K20 database", [(2,)], outcome)
     """,
     "K21_unlisted_name": f"""
         import mimetypes, pathlib

@@ -8,6 +8,7 @@ import sys
 import msgspec
 
 from caravel.executor.context.search_path import SearchPath
+from caravel.executor.context.shell_variables import guard_shell_commands
 from caravel.executor.context.task_settings import TaskSettings
 from caravel.executor.context.working_directory import WorkingDirectory
 from caravel.serialization.context.library_options import OptionSnapshot, TaskOptions
@@ -22,12 +23,14 @@ _CapturedOptions = tuple[OptionSnapshot, tuple[tuple[str, bytes], ...]]
 class ActiveContext:
     """Construct one per process, before user code is loaded. Only process exit undoes it."""
 
-    def __init__(self, context: ClientContext) -> None:
+    def __init__(self, context: ClientContext, guards_shell_commands: bool) -> None:
         self._is_captured = context.working_directory is not None  # Not in runs of Caravel 0.2.
         self._context = context
         self._bound_options: _CapturedOptions | None = None  # At the running task's last bind.
         self._bound_module_count = 0
         self._variables = TaskVariables(context)
+        if guards_shell_commands:
+            guard_shell_commands(self._variables.list_missing_names)
         if "tempfile" in sys.modules:  # It has cached the template's `TMPDIR`.
             vars(sys.modules["tempfile"])["tempdir"] = None
         if context.time_zone is not None:

@@ -145,6 +145,10 @@ class ClientVariables:
         )
 
 
+def is_machine_variable(name: bytes) -> bool:
+    return bool(_MACHINE_NAME.fullmatch(name) or _TOOL_NAME.fullmatch(name) or name == b"SHLVL")
+
+
 def _is_library_option(name: bytes, value: bytes) -> bool:
     is_option = LIBRARY_OPTION.fullmatch(b"%s=%s" % (name, value))
     return bool(is_option) and not PRIVATE_OPTION_NAME.search(name)

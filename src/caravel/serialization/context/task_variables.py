@@ -10,6 +10,7 @@ from typing import Any
 
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.adapters.variables import SLOT_NAME
+from caravel.serialization.context.client_variables import is_machine_variable
 from caravel.serialization.context.observed_environ import (
     get_process_variable,
     get_process_variables,
@@ -92,6 +93,12 @@ class TaskVariables:
             or get_process_variable(name) != read_initial_variables().get(name)
         ):
             PrivateVariable(name).raise_error()
+
+    def list_missing_names(self) -> set[str]:
+        """Return the client's unsent variables that a child process would find unset."""
+        names = (name for name in self._private_names or () if not is_machine_variable(name))
+        known_names = {*get_process_variables(), *self._assigned_names, *self._values_before_task}
+        return set(map(os.fsdecode, names)) - known_names
 
     def _count_access(self, name: str) -> None:
         if name in self._values_before_task:

@@ -118,6 +118,10 @@ class PrivateFunction:
             return functools.partial(call_and_check_caches, caches, function)
         return function
 
+    def get_locks(self) -> Sequence[object]:
+        """Return the locks in the state that `prepare_call` has applied."""
+        return self._snapshot.locks if self._snapshot is not None else ()
+
     def prove_purity(self) -> PurityProof | None:
         """Call this after `prepare_call`. None if that loaded the function, which may run code."""
         if not self._is_reused:

@@ -313,6 +313,7 @@ class ExecutorPool(Generic[ExecutionT]):
             item_readers=template.item_readers,
             part_bundles=[*execution.part_bundles],
             is_speculative=bool(template.is_speculative),
+            is_exclusive=bool((limit := template.concurrency_limit) and limit.max_concurrency == 1),
         )
 
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:
