@@ -428,17 +428,28 @@ def test_read_outside_python_is_checkpointed_if_it_is_written(
     assert (measure_checkpoint_size(client, write) > 50_000) == is_in_place
 
 
-@pytest.mark.xfail(strict=True, reason="N103: only Zarr's own reads of an array are noticed")
-def test_zarr_read_outside_python_is_checkpointed(client, tmp_path):
+@pytest.mark.parametrize(
+    "name",
+    [
+        "A",
+        "B",
+        pytest.param("LARGE", marks=pytest.mark.xfail(strict=True, reason="N103: no watches")),
+    ],
+)
+def test_zarr_read_outside_python_is_checkpointed_if_it_is_written(client, tmp_path, name):
     def read_chunk(name):
         path = os.path.join(directory, name.lower(), "c", "0")
         return np.frombuffer(subprocess.check_output(["cat", path])) + 1
 
     directory, values = str(tmp_path), np.ones(50_000)
-    target = zarr.create_array(tmp_path / "a", data=values, chunks=values.shape, compressors=None)
-    array = da.from_delayed(dask.delayed(read_chunk)("A"), values.shape, float)
+    for path in "b", "large" if name == "LARGE" else "a":
+        options = {"data": values, "chunks": values.shape, "compressors": None}
+        target = zarr.create_array(tmp_path / path, **options)
+    for index in range(256 if name == "LARGE" else 0):
+        (tmp_path / "large" / str(index)).mkdir()
+    array = da.from_delayed(dask.delayed(read_chunk)(name), values.shape, float)
     write = da.store(array, target, lock=False, compute=False)
-    assert measure_checkpoint_size(client, write) > values.nbytes
+    assert (measure_checkpoint_size(client, write) > values.nbytes) == (name != "B")
 
 
 def write_column(path, index):
@@ -451,12 +462,21 @@ def write_column(path, index):
         store_chunk(da.core.load_store_chunk, [], *arguments, **options)
 
 
+@pytest.mark.parametrize(
+    "open_store",
+    [
+        str,
+        lambda path: f"local://{path}",
+        lambda path: zarr.storage.ObjectStore(obstore.store.LocalStore(path)),
+    ],
+    ids=["zarr", "fsspec", "obstore"],
+)
 @pytest.mark.parametrize("shard_shape", [None, (16, 4)])
-def test_unsynchronized_writers_may_write_parts_of_one_chunk(tmp_path, shard_shape):
+def test_unsynchronized_writers_may_write_parts_of_one_chunk(tmp_path, shard_shape, open_store):
     options = {"shape": (16, 4), "chunks": (8, 4), "shards": shard_shape, "dtype": int}
     target = zarr.create_array(tmp_path, **options)
     with ThreadPoolExecutor(4) as pool:
-        list(pool.map(write_column, [tmp_path] * 4, range(4)))
+        list(pool.map(write_column, [open_store(tmp_path)] * 4, range(4)))
     assert target[:].tolist() == [[0, 1, 2, 3]] * 16
     assert not list(tmp_path.rglob(".caravel-*"))
 

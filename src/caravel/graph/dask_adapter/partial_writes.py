@@ -12,7 +12,12 @@ from collections.abc import Callable, Iterator, MutableMapping
 from pathlib import Path
 from typing import Any
 
-from caravel.graph.dask_adapter.locations import is_instance, is_zarr_array, locate_store
+from caravel.graph.dask_adapter.locations import (
+    Location,
+    is_instance,
+    is_zarr_array,
+    locate_store,
+)
 from caravel.graph.dask_adapter.zarr import is_partial_write
 from caravel.task_io import staged_writes
 from caravel.task_io.task_hooks import task_hooks
@@ -24,13 +29,13 @@ def store_zarr_chunk(
     store: Callable[..., Any], chunk: Any, target: Any, /, *args: Any, **kwargs: Any
 ) -> Any:
     """Call Dask's `store` function. The first of `args` is the index."""
-    is_supported = _has_local_store(target) or _has_bucket_store(target)
-    if not is_supported or _covers_whole_chunks(target, args[0], kwargs.get("region")):
+    location = _locate_swappable_store(target)
+    if not location or _covers_whole_chunks(target, args[0], kwargs.get("region")):
         return store(chunk, target, *args, **kwargs)
     zarr, array = importlib.import_module("zarr"), target._async_array
     config = array.config if hasattr(array, "config") else array._config
     files: Any = None
-    if has_bucket := _has_bucket_store(target):
+    if has_bucket := not location.is_local:
         from caravel.graph.dask_adapter.bucket_writes import ConditionalStore  # It imports Zarr.
 
         files = ConditionalStore(target.store)
@@ -41,7 +46,7 @@ def store_zarr_chunk(
             if files.needs_empty_chunks:
                 config = dataclasses.replace(config, write_empty_chunks=True)
         else:
-            files = _ChunkFiles(Path(target.store.root))
+            files = _ChunkFiles(Path(location.path))
             store_path = zarr.storage.StorePath(zarr.storage.MemoryStore(files), target.path)
         store(chunk, zarr.Array(type(array)(target.metadata, store_path, config)), *args, **kwargs)
         if not files.has_conflict:
@@ -58,25 +63,20 @@ def _covers_whole_chunks(target: Any, index: Any, region: Any) -> bool:
     return False
 
 
-def _has_local_store(target: Any) -> bool:
-    """A subclass of the array or of its store may write in its own way."""
-    if not is_zarr_array(target):
-        return False
-    zarr = importlib.import_module("zarr")
-    is_local = type(target.store) is getattr(zarr.storage, "LocalStore", None)
-    return is_local and type(target) is zarr.Array and not target.read_only
-
-
-def _has_bucket_store(target: Any) -> bool:
-    """Whether the store is Zarr's own, over s3fs or a bucket of obstore."""
+def _locate_swappable_store(target: Any) -> Location | None:
+    """A subclass of the array, its store or its file system may write in its own way."""
     if not is_zarr_array(target) or type(target) is not importlib.import_module("zarr").Array:
-        return False
+        return None
     store, storage = target.store, importlib.import_module("zarr.storage")
     if type(store) is getattr(storage, "FsspecStore", None):
-        is_s3fs = is_instance(store.fs, "s3fs", "S3FileSystem")
-        return is_s3fs and type(store.fs).__module__ == "s3fs.core" and not target.read_only
-    location = type(store) is getattr(storage, "ObjectStore", None) and locate_store(store)
-    return bool(location and not location.is_local and not target.read_only)
+        file_system = store.fs
+        if is_instance(store.fs, "fsspec.implementations.asyn_wrapper", "AsyncFileSystemWrapper"):
+            file_system = file_system.sync_fs
+        is_local = type(file_system).__module__ == "fsspec.implementations.local"
+        is_swappable = is_local or type(store.fs).__module__ == "s3fs.core"
+    else:
+        is_swappable = type(store) in map(vars(storage).get, ("LocalStore", "ObjectStore"))
+    return locate_store(store) if is_swappable and not target.read_only else None
 
 
 class _ChunkFiles(MutableMapping[str, Any]):

@@ -9,6 +9,7 @@ import contextlib
 import dataclasses
 import functools
 import gc
+import itertools
 import os
 import sys
 import types
@@ -38,6 +39,7 @@ from caravel.serialization.user_classes.classes import get_package_name
 
 _MAX_SEARCHED_OBJECT_COUNT = 2000  # For each operand.
 _MAX_PATH_LENGTH = 4096
+_MAX_WATCHED_DIRECTORY_COUNT = 256  # For each array. Each monitored task adds these watches.
 _SKIPPED_TYPES = NUMBER_TYPES | {bytes, slice, types.ModuleType, types.CodeType}
 _SKIPPED_PACKAGE_NAMES = frozenset({"logging", "numpy", "pandas"})
 # Their functions read only the arrays and paths that they are passed.
@@ -94,6 +96,18 @@ def _iterate_groups(location: Location) -> Iterator[Location]:
             yield location
 
 
+def _list_chunk_directories(array_path: str) -> list[Location]:
+    """Return the directories in which code other than Zarr could read a chunk, or none if many."""
+    entries = list(itertools.islice(os.walk(array_path), _MAX_WATCHED_DIRECTORY_COUNT + 1))
+    if len(entries) > _MAX_WATCHED_DIRECTORY_COUNT:
+        return []
+    return [
+        Location(True, path)
+        for path, _, names in entries
+        if any(name != "zarr.json" and not name.startswith(".") for name in names)
+    ]
+
+
 def _list_names(code: types.CodeType) -> list[str]:
     inner_codes = [item for item in code.co_consts if type(item) is types.CodeType]
     return [*code.co_names, *(name for item in inner_codes for name in _list_names(item))]
@@ -117,7 +131,7 @@ class UpdatedReads:
 class _WrittenData:
     def __init__(self) -> None:
         self.trees: set[Location] = set()  # Files, and directories with all their contents.
-        self.files: set[Location] = set()  # Those of `trees` that have local data, but no array.
+        self.files: set[Location] = set()  # Local data that exists at the submission.
         self.arrays: set[Location] = set()
         self.store_roots: set[Location | None] = set()
         self.target_ids: set[int] = set()
@@ -133,6 +147,8 @@ class _WrittenData:
             self.target_ids.add(id(target))
             for array in filter(is_zarr_array, iterate_parts(target)):
                 if location := locate_array(array):
+                    if location.is_local and location not in self.arrays:
+                        self.files.update(_list_chunk_directories(location.path))
                     self.trees.add(location)
                     self.arrays.add(location)
                     self.store_roots.add(locate_store(array.store))
