@@ -135,7 +135,7 @@ def test_child_process_gets_the_workers_variables_through_a_copy(run_script):
             variables = {**os.environ, "BAND": "4"}
             del variables["LOGNAME"]
             names = "band", "worker_only", "api_token", "logname", "path"
-            command = "echo " + ",".join("$" + name.upper() for name in names)
+            command = "echo " + ",".join(f"`printenv {name.upper()}`" for name in names)
             return subprocess.check_output(command, shell=True, env=variables, text=True).strip()
         print(run_task(print_variables))
     """)
