@@ -30,4 +30,7 @@ It was not built into the product:
 - The list changes whenever a run writes a file. In the context, it would give each run new executors, so it needs a field of its own from the plan to the executor.
 - Libraries' probes for `.env` or `matplotlibrc` are allowed today, and would need exemptions. A mount with `noatime` shows nothing, and root could write to that directory.
 
+A second look measured the first point. For 100,000 tiles, the listing takes the client 0.13 s of CPU and 728 kB after compression, for each submission, and the links take each substitute directory 1.3 s.
+Runs on shared storage, which cannot have this bug, would pay the former. Sending the names only from a directory that looks local would be a guess, since a laptop's mount can be absent on workers, and a local disk can be exported to them.
+
 Most native readers raise for a missing file, so the silent form needs a test of existence or a listing.

@@ -24,6 +24,9 @@ Reading the chunk back after the write misses a writer that has read earlier and
 **Cost.** With `compute`, those chunks pass through the store and the client. A partial chunk is read twice, and the chunks of one
 such write are written in sequence: 100 chunks took 0.6 s, and 0.9 s before, on a busy machine.
 
+A directory that is opened through fsspec's local file system or obstore's `LocalStore` takes the same swap, since the files are the same. Without it, four threads lost writes in all four such cases of
+`test_unsynchronized_writers_may_write_parts_of_one_chunk`.
+
 ## Buckets
 
 In an `ObjectStore` of a bucket, or an `FsspecStore` of s3fs, the swap is a conditional PUT (`graph/dask_bucket_writes.py`). A deletion
@@ -43,8 +46,8 @@ expected failure.
 
 **Other stores.** Zarr's `Store` has no conditional write, and a subclass or a wrapper may write in its own way, so the swap cannot
 bypass it. Two clients or submitted runs can lose a write to one chunk there, as two processes with Dask's synchronous scheduler can.
-That also holds for a server without conditional PUTs. No swap was built for other file systems of fsspec, such as gcsfs and adlfs, or
-for obstore's `LocalStore`. `test_writers_of_other_stores_may_write_parts_of_one_chunk` is the expected failure.
+That also holds for a server without conditional PUTs. No swap was built for other file systems of fsspec, such as gcsfs and adlfs.
+`test_writers_of_other_stores_may_write_parts_of_one_chunk` is the expected failure.
 
 Two attempts were built for that test. One read the chunk again through the store's own `get` just before its `set`, and repeated the
 write after a change. The other writer still fell between those calls, and its column was lost. The second refused each write of a part

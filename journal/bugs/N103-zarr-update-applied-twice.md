@@ -33,10 +33,13 @@ The kernel does not name the reader, so another process's read causes a needless
 Each task creates its own instance, since an account has 128 by default, and idle executors must not take those of the replicas. Closing one waits for the kernel, between 0.2 and 20 ms.
 Overwriting 100 small CSV files after `map_partitions` on two slots took a median of 1.12 s instead of 0.78 s, in nine alternating runs each. That is 7 ms per task. A write of new files pays nothing.
 
+A local Zarr array is watched in the same way, in those directories that hold a chunk at the submission. So a write to a new array pays nothing. `map_blocks` over 100 existing chunks on two slots
+took 0.81 to 0.88 s instead of 0.54 to 0.63 s, and into a new array 0.56 to 0.62 s against 0.48 to 0.65 s (three alternating runs on a loaded machine, each the median of three writes).
+
 ## Given up
 
-- **A Zarr array that another library or a child process reads.** Its chunks are in up to one directory each, so the watches would cost every `to_zarr` far more than those 7 ms.
-  Watching only its metadata misses a reader with consolidated metadata or an open handle. `test_zarr_read_outside_python_is_checkpointed` is the expected failure.
+- **A Zarr array of over 256 directories that another library or a child process reads.** Each task would add a watch for each, and all executors share the account's limit. Checkpointing instead would store every append to a large array twice.
+  Watching only its metadata misses a reader with consolidated metadata or an open handle. The case `LARGE` of `test_zarr_read_outside_python_is_checkpointed_if_it_is_written` is the expected failure.
 - **A remote file.** GDAL's and Arrow's requests are encrypted and pass through no Python call. Checkpointing every partition that is written to a bucket would double the traffic of the commonest write.
 
 Passing the path as an argument protects both.
