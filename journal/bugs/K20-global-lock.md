@@ -11,11 +11,14 @@
 The state's snapshot already lists those locks, so they stay native objects. An audit hook sees `open` and renames, also those of pandas, and in Dask tasks.
 The error comes before the write, and does not depend on timing, so one task shows it. With the modes `r+` and `a+` it comes after the task, since a file lock may still follow.
 
+The first version counted every lock in the snapshot. It refused `path_attribute_trial_differs_from_pickler.py`, whose `cached_property` opens a `numpy.memmap`: Python 3.11 holds a lock of its own there.
+So a lock that is an attribute of a library's object does not count. My search of the sources for locks had missed that program, and only the test run found it.
+
 These stay accepted: `max_concurrency=1`, a task that takes a file lock, a file that the task has first written from empty, a read alone, a write alone, an append alone,
 `.cache` and `__pycache__`, and the runs of earlier releases.
 
 One right program is now refused: an update under a global lock whose tasks never overlap on that file, as in a chain. The executor does not know the graph.
-Its remedy is a lock inside the task. A search of the tests, examples and docs for locks found no such program; the only new refusal was the case K20.
+Its remedy is a lock inside the task. A search of the tests, examples and docs for locks, and a run of those tests, found no such program; the only new refusal is the case K20.
 
 | Cost, in CPU time | Before | After |
 |---|---|---|

@@ -119,8 +119,8 @@ class PrivateFunction:
         return function
 
     def get_locks(self) -> Sequence[object]:
-        """Return the locks in the state that `prepare_call` has applied."""
-        return self._snapshot.locks if self._snapshot is not None else ()
+        """Return the user's locks in the state that `prepare_call` has applied."""
+        return self._snapshot.user_locks if self._snapshot is not None else ()
 
     def prove_purity(self) -> PurityProof | None:
         """Call this after `prepare_call`. None if that loaded the function, which may run code."""

@@ -77,6 +77,8 @@ _TRAVERSABLE_TYPES = SCALAR_TYPES | {
     getattr(builtins, "frozendict", dict),  # Added in Python 3.15.
 }
 _LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
+# The user's code acquires the locks that these hold.
+_NEUTRAL_TYPES = threading.Condition, types.SimpleNamespace, types.FunctionType
 _MIN_TABLE_LENGTH = 32  # The dict of an instance with fewer attributes may share its keys.
 _MIN_ROW_COUNT = 256
 _ROW_TYPES = frozenset({dict, list, tuple})
@@ -302,6 +304,18 @@ class StateSnapshot(Comparison):
                 self.add_fingerprint(PickleMonitor(holder).compute_fingerprint)
             self._opaque_objects.clear()
         self.record_references()
+
+    @functools.cached_property
+    def user_locks(self) -> list[object]:
+        """Those of `locks` that are no attribute of a library's object, as of `cached_property`."""
+        library_ids = {
+            id(vars(item)["_lock"] if type(item) is threading.Condition else item)
+            for holder in (self._objects if self.locks else ())
+            if (attributes := get_instance_dict(holder)) and type(holder) not in _NEUTRAL_TYPES
+            if not _is_user_class(type(holder))
+            for item in attributes.values()
+        }
+        return [lock for lock in self.locks if id(lock) not in library_ids]
 
     def _add_rows(self, values: list[Any], visited_ids: set[int]) -> list[object]:
         """Record a table's small containers at once, which is faster, and return their items.
