@@ -167,6 +167,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [figures-0.3.0](figures-0.3.0.md): The performance page of 0.3.0.
 - [figures-0.2.1](figures-0.2.1.md): The performance page of 0.2.1.
 - [peers](peers.md): Configuring Dask and Ray.
+- [worker-subsets](worker-subsets.md): Subsets against exchanged loads, idle cost, and a fleet that grows tenfold.
 - [scale-out](scale-out.md): 4,000 workers, before 0.3.0.
 - [separate-machines](separate-machines.md): Power loss and broadcasts, before 0.3.0.
 - [baseline](baseline.md): The first working commit.
