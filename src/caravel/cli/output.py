@@ -18,9 +18,6 @@ cluster_option = click.option(
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
-# A pipe has no width; this one keeps each row on one line for `grep` and `awk`.
-_PIPE_WIDTH = 10_000
-
 
 class CommandGroup(click.Group):
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
@@ -73,15 +70,24 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
     from rich.table import Table
     from rich.text import Text
 
+    text_rows = [[_format_cell(cell) for cell in row] for row in rows]
+    if not (console := Console()).is_terminal:
+        click.echo(_align_columns([headers, *text_rows]))
+        return
     table = Table(box=None, pad_edge=False)
     for column_index, header in enumerate(headers):
         table.add_column(header, no_wrap=column_index == 0, overflow="fold")
-    for row in rows:
-        table.add_row(*(Text(_format_cell(cell)) for cell in row))
-    console = Console()
-    if not console.is_terminal:
-        console.width = _PIPE_WIDTH
+    for row in text_rows:
+        table.add_row(*map(Text, row))
     console.print(table)
+
+
+def _align_columns(rows: Sequence[Sequence[str]]) -> str:
+    """Keep each row on one line, for `grep` and `awk`. Rich's layout takes up to 1 ms per row."""
+    from rich.cells import cell_len, set_cell_size
+
+    widths = [max(map(cell_len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join("  ".join(map(set_cell_size, row, widths)) for row in rows)
 
 
 def _format_cell(cell: object) -> str:
