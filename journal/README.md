@@ -190,4 +190,5 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [audit](audit.md): Code audits, up to 0.2.1.
 - [new-features-check](new-features-check.md): The features of 0.3.0, alone and combined.
 - [shared-use-check](shared-use-check.md): Allowed failures, packages, GPU steps and time reports, from the docs alone.
+- [automation-check](automation-check.md): Quotas, schedules, the HTTP API, the autoscaler and suspensions, from the docs alone.
 - [new-user-check](new-user-check.md): Following only the docs, before 0.3.0.
