@@ -1,7 +1,6 @@
 """The replicated state of a shard, and the deterministic effect of each log entry on it."""
 
 import dataclasses
-import gc
 import heapq
 from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable, Sequence
@@ -29,7 +28,6 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.key_buckets import WITHDRAWN_USER
-from caravel.protocol.limits import MAX_ORDINARY_RUN_TASK_COUNT
 from caravel.protocol.pipeline_messages import DeletePipeline
 from caravel.protocol.quotas import UpdateQuotas
 from caravel.protocol.resources import Resources, has_resources
@@ -311,8 +309,6 @@ class ShardState:
         result_call = self._result_calls[info.id] = SlicedCall(add_result)
         archive_call = SlicedCall(add_archive)
         result_call.add_done_callback(start_archive_call)
-        if info.task_count > MAX_ORDINARY_RUN_TASK_COUNT:
-            archive_call.add_done_callback(gc.collect)  # A leader's hints hold it in a cycle.
         row.calls = {"result": result_call, "archive": archive_call}
         self.start_call(result_call)
         self.history.add_row(row)

@@ -40,6 +40,7 @@ class TaskColumn(list[T]):
                 loop.call_soon_threadsafe(self._release_items, loop)
 
     def _release_items(self, loop: asyncio.AbstractEventLoop) -> None:
+        _untrack_object(self)  # The interpreter tracks an object again for its finalizer.
         del self[-_RELEASED_ITEM_COUNT:]
         if self:
             loop.call_soon(self._release_items, loop)
