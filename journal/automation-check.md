@@ -54,6 +54,8 @@ In 75 s there are 14 worker kills, three kills of shard 0's leader, one of shard
 | Workers, with a limit of 5 | 0, 5, 0, 2, 0, and 6 for 3 s | 0, 5, 0, 2, 0 |
 | An event of 0.5 s at an empty pool | 4.2 s | 4.0 s |
 
+After the last fix, the second variant passed again: 90 of 90 events and 26 of 26 scheduled times. One `curl` met the killed server, and its retry succeeded.
+
 ## Other cases
 
 | Case | Result |
