@@ -8,19 +8,13 @@ from tests.faults.harness.load import Load
 from tests.faults.harness.network import can_create_network
 from tests.faults.harness.recording_client import RecordingClient
 from tests.faults.harness.scenario import LIGHT_LOAD, RUN_TIMEOUT_S
-from tests.faults.harness.tasks import compute_value_digest
+from tests.faults.harness.stalls import add_stalls, check_written_files
 from tests.support import wait_until
-
-MAX_STALLING_TASK_COUNT = 3  # Per run.
 
 
 class SpeculativeClient(RecordingClient):
     def submit_graph(self, graph, **options):
-        """Only an inline output is never recomputed, which would write its file again."""
-        if graph.kind == "deterministic":
-            graph.kind = "inline"
-            for task in graph.tasks[-MAX_STALLING_TASK_COUNT:] if len(graph.tasks) < 40 else ():
-                task.function, task.payload_size = "stall_and_write", 0
+        add_stalls(graph)
         return super().submit_graph(graph, speculative=True, **options)
 
 
@@ -42,15 +36,5 @@ def test_second_attempts_under_mixed_faults(start_scenario, seed=1):
             wait_until(has_winning_second_attempt, RUN_TIMEOUT_S, interval_s=1)
     report = check_cluster(cluster)
     assert not report.violations, str(report)
-    file_count = 0
-    for key, run_id in load.finished_runs:
-        if scenario.client.read_status(key, run_id)["status"] == "completed":
-            digests = {
-                digest for _, digest, _, _ in scenario.client.read_tasks(key, run_id)["tasks"]
-            }
-            for path in cluster.directory.glob(f"written-{key}-*"):
-                file_count += 1
-                assert digests.intersection(compute_value_digest(path.read_bytes()).split("/")), (
-                    f"{path=} is not the committed attempt's"
-                )
-    assert file_count
+    files = dict(check_written_files(scenario.client, cluster.directory, load.finished_runs))
+    assert files and all(files.values()), f"some of {files=} are not the committed attempt's"

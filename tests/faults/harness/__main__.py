@@ -11,8 +11,10 @@ from caravel.cluster.resources import resolve_worker_resources
 from tests.faults.harness.campaign import CampaignSettings, run_campaign
 from tests.faults.harness.checker import check_history
 from tests.faults.harness.cluster import DEFAULT_MEMORY_LIMIT, FaultCluster
+from tests.faults.harness.combined_campaign import run_combined_campaign
 from tests.faults.harness.deployment import DeployedCluster, repeat_operations, sample_machine
 from tests.faults.harness.load import Load, LoadSettings
+from tests.faults.harness.lowered_thresholds import lower_thresholds
 from tests.faults.harness.patches import FREQUENT_MAINTENANCE, build_patch_environment
 from tests.faults.harness.peak import run_peak_check
 from tests.faults.harness.pipeline_campaign import list_pipeline_patches, run_pipeline_campaign
@@ -66,6 +68,15 @@ def parse_arguments():
         action="store_true",
         help="like --pipelines, with items, Dask, allowed failures, literals, pools and packages",
     )
+    campaign.add_argument(
+        "--lowered-thresholds", action="store_true", help="small segments, windows and subsets"
+    )
+    campaign.add_argument(
+        "--combined",
+        action="store_true",
+        help="second attempts, suspensions, quotas, schedules and keys, with an added shard",
+    )
+    campaign.add_argument("--earlier-python", help="with --combined: its release stores keys first")
     campaign.add_argument("--bucket", action="store_true", help="with --features; needs SeaweedFS")
     campaign.add_argument(
         "--frequent-maintenance", action="store_true", help="snapshot and collect blobs often"
@@ -154,22 +165,26 @@ def run_campaign_command(arguments):
     sizes = (arguments.workers, arguments.slots, arguments.shards, arguments.replicas)
     patches = list_pipeline_patches(arguments.scale) if arguments.pipelines else ()
     patches += FREQUENT_MAINTENANCE if arguments.frequent_maintenance else ()
+    patches += (lower_thresholds,) if arguments.lowered_thresholds else ()
+    options = dict(zip(("workers", "slots", "shards", "replicas"), sizes, strict=True))
+    options |= {"memory_limit": arguments.memory_limit, "uses_network": arguments.partitions}
+    load_settings = build_load_settings(arguments)
+    if arguments.combined:
+        options["earlier_python"] = arguments.earlier_python
+        return print_report(
+            run_combined_campaign(Path(directory), settings, load_settings, patches, **options)
+        )
     if arguments.features:
         # Imported here because the other commands need neither Dask nor pytest.
         from tests.faults.harness.feature_campaign import run_feature_campaign
 
-        options = dict(zip(("workers", "slots", "shards", "replicas"), sizes, strict=True))
-        options |= {"memory_limit": arguments.memory_limit, "uses_network": arguments.partitions}
-        load_settings = build_load_settings(arguments)
         return print_report(
             run_feature_campaign(
                 Path(directory), settings, load_settings, patches, arguments.bucket, **options
             )
         )
     environment = build_patch_environment(directory, patches)
-    options = (arguments.memory_limit, arguments.partitions, environment)
-    with FaultCluster(directory, *sizes, *options) as cluster:
-        load_settings = build_load_settings(arguments)
+    with FaultCluster(directory, environment=environment, **options) as cluster:
         if arguments.pipelines:
             return print_report(run_pipeline_campaign(cluster, settings, load_settings))
         report, growth_rows = run_campaign(cluster, settings, load_settings)

@@ -50,9 +50,9 @@ def inject_faults(cluster, settings, further_groups=()):
     return sampler
 
 
-def check_cluster(cluster, time_margin_s=None):
+def check_cluster(cluster, time_margin_s=None, expects_single_execution=False):
     """Return the checker's report, with a violation for each node that has exited."""
-    report = check_history([cluster.directory], time_margin_s=time_margin_s)
+    report = check_history([cluster.directory], expects_single_execution, time_margin_s)
     for name, exit_code in cluster.list_unexpected_exits():
         report.add_violation("exit", f"{name} exited with exit_code={exit_code}")
     return report

@@ -64,6 +64,15 @@ def pause_half_of_workers(cluster, generator):
     _pause_nodes(cluster, generator, _choose_half(cluster.list_workers(), generator))
 
 
+def drain_worker(cluster, generator):
+    """The machine stops at the end of its notice, whether the drain has finished or not."""
+    names = [generator.choice(cluster.list_workers())]
+    cluster.signal_nodes(names, signal.SIGTERM)
+    generator.wait_during_fault()
+    cluster.stop_nodes(names)
+    cluster.start_nodes(names)
+
+
 def kill_leader(cluster, generator):
     _kill_nodes(cluster, generator, [_choose_leader(cluster, generator)])
 

@@ -11,6 +11,7 @@ from caravel.store.blobs.object_storage import open_bucket
 from tests.faults.harness import spreading
 from tests.faults.harness.campaign import inject_faults
 from tests.faults.harness.cluster import FaultCluster
+from tests.faults.harness.faults import drain_worker
 from tests.faults.harness.feature_load import GPU_POOL, FeatureLoad, get_index_directory
 from tests.faults.harness.patches import build_patch_environment
 from tests.faults.harness.pipeline_campaign import (
@@ -60,15 +61,6 @@ def run_feature_campaign(directory, settings, load_settings, patches, uses_bucke
     for leak in leaks:
         report.add_violation("leak", leak)
     return report
-
-
-def drain_worker(cluster, generator):
-    """The machine stops at the end of its notice, whether the drain has finished or not."""
-    names = [generator.choice(cluster.list_workers())]
-    cluster.signal_nodes(names, signal.SIGTERM)
-    generator.wait_during_fault()
-    cluster.stop_nodes(names)
-    cluster.start_nodes(names)
 
 
 def _build_bucket_fault(server):

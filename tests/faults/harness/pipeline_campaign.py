@@ -28,8 +28,6 @@ def run_pipeline_campaign(cluster, settings, load_settings):
 
 def check_stored_runs(cluster, kept_runs, settings, timeout_s, list_bucket_keys=None):
     """A backup of the replicas has no blobs of a bucket, so such a cluster is not restored."""
-    replica_names = cluster.list_replicas()
-    backup_directory = cluster.data_directory / "backup"
 
     def read_kept_runs():
         cluster.start_nodes(list(cluster.specs))
@@ -44,22 +42,31 @@ def check_stored_runs(cluster, kept_runs, settings, timeout_s, list_bucket_keys=
     if list_bucket_keys:
         leaks = _delete_all_runs(cluster, timeout_s, list_bucket_keys)
     else:
-        cluster.stop_nodes(replica_names, signal.SIGTERM)
-        for name in replica_names:
-            shutil.copytree(cluster.get_directory(name), backup_directory / name)
-        cluster.start_nodes(replica_names)
+        save_backup(cluster)
         leaks = _delete_all_runs(cluster, timeout_s)
-        cluster.stop_nodes(cluster.list_workers())
-        cluster.stop_nodes(replica_names, signal.SIGTERM)
-        for name in replica_names:
-            shutil.rmtree(cluster.get_directory(name))
-            (backup_directory / name).rename(cluster.get_directory(name))
+        restore_backup(cluster)
         read_kept_runs()
         leaks += _delete_all_runs(cluster, timeout_s)
     report = check_cluster(cluster, settings.time_margin_s)
     for leak in leaks:
         report.add_violation("leak", leak)
     return report
+
+
+def save_backup(cluster):
+    cluster.stop_nodes(names := cluster.list_replicas(), signal.SIGTERM)
+    for name in names:
+        shutil.copytree(cluster.get_directory(name), cluster.data_directory / "backup" / name)
+    cluster.start_nodes(names)
+
+
+def restore_backup(cluster):
+    """All nodes stay stopped."""
+    cluster.stop_nodes(cluster.list_workers())
+    cluster.stop_nodes(names := cluster.list_replicas(), signal.SIGTERM)
+    for name in names:
+        shutil.rmtree(cluster.get_directory(name))
+        (cluster.data_directory / "backup" / name).rename(cluster.get_directory(name))
 
 
 def _erase_replicas_in_turn(cluster):

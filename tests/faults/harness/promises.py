@@ -149,9 +149,13 @@ def check_sequential_result(run):
 
 def check_log_order(run):
     """A task becomes ready in the entry that commits its last input, and commits afterwards."""
+    deferrable_indices = _list_deferrable_indices(run)
     for index, (inputs, _, ready_index, commit_index) in enumerate(run.tasks or []):
         input_indices = [run.tasks[input_index][3] for input_index in inputs]
         expected = None if None in input_indices else max(input_indices, default=ready_index)
+        is_deferred = index in deferrable_indices and expected is not None
+        if is_deferred and (ready_index is None or ready_index > expected):
+            expected = ready_index
         if ready_index != expected and not _may_await_replacement(run, inputs):
             yield "P3", f"task index={index} has ready_index={ready_index}, expected={expected}"
         if commit_index is None:
@@ -159,6 +163,15 @@ def check_log_order(run):
                 yield "P3", f"the run completed without a commit of task index={index}"
         elif ready_index is None or commit_index <= ready_index:
             yield "P3", f"task index={index} has {commit_index=} and {ready_index=}"
+
+
+def _list_deferrable_indices(run):
+    """Return the readers of an output that follow its first segment, which become ready later."""
+    readers, segment_size = collections.defaultdict(list), run.graph.get("segment_task_count")
+    for index, (inputs, *_) in enumerate(run.tasks if segment_size and run.tasks else []):
+        for input_index in inputs:
+            readers[input_index].append(index)
+    return {index for indices in readers.values() for index in indices[segment_size:]}
 
 
 def _may_await_replacement(run, input_indices):
@@ -221,6 +234,8 @@ def check_error_types(run):
 def check_single_execution(run):
     """Holds only if no worker was lost or suspected."""
     counts = collections.Counter(execution["number"] for execution in run.executions)
+    for number in run.graph.get("speculative_numbers", ()):
+        del counts[number]
     if repeated_numbers := sorted(number for number, count in counts.items() if count > 1):
         yield "exactly-once", f"tasks {repeated_numbers} executed more than once"
 

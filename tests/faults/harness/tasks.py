@@ -17,6 +17,15 @@ def compute_nondeterministic(*arguments):
     return _execute_task(int.from_bytes(os.urandom(4)), *arguments)
 
 
+def compute_in_slot(directory, key, *arguments):
+    """Record when the function held its slot. A killed execution records nothing."""
+    start = time.monotonic()
+    output = compute_deterministic(directory, key, *arguments)
+    with open(os.path.join(directory, "slot-intervals"), "a") as file:
+        print(key, start, time.monotonic(), file=file)
+    return output
+
+
 def stall_and_write(directory, key, number, *arguments):
     """A quarter of the attempts stall. Half of the tasks write their output to a file."""
     output = compute_nondeterministic(directory, key, number, *arguments)
