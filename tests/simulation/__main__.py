@@ -9,6 +9,7 @@ from collections import Counter
 from functools import partial
 
 from tests.simulation.allowed_failure_scenario import simulate_allowed_failures
+from tests.simulation.combined_scenario import simulate_combination
 from tests.simulation.item_scenario import simulate_items
 from tests.simulation.lineage_scenario import simulate_lineages
 from tests.simulation.lowered_limits import simulate_lowered_limits
@@ -40,6 +41,7 @@ SCENARIOS = {
 ALL_SCENARIOS = SCENARIOS | {  # These have tests of their own.
     "lowered": simulate_lowered_limits,
     "segments": simulate_segments,
+    "combined": simulate_combination,
 }
 MAX_TRACEBACK_COUNT = 2
 

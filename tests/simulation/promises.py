@@ -25,7 +25,7 @@ def _list_deferred_indices(record):
         else:
             successors = graph.get_successors(graph.get_result_index(tasks.input_index))
             indices.update(successors[tasks.start : tasks.stop])
-    return indices
+    return indices.difference(record.reused_indices)
 
 
 class PromiseChecker:
@@ -119,17 +119,24 @@ class PromiseChecker:
             self._check_concurrency(workload, record, graph)
 
     def _check_concurrency(self, workload, record, graph):
+        def count_permits(index):
+            """A task counts twice from its first second attempt on."""
+            faults = record.fault_counts.get(index)
+            return 2 if faults and faults.second_attempt_count else 1
+
         indices = {index for index, task in enumerate(graph.tasks) if workload.is_limited(task)}
         indices -= {item.task_index for item in record.task_failures if not item.is_allowed}
         ready_count = sum(
-            record.ready_indices[index] is not None and record.outputs[index] is None
+            count_permits(index)
             for index in indices
+            if record.ready_indices[index] is not None and record.outputs[index] is None
         )
         self._system.counters["entries with a limited task"] += (
             ready_count > workload.max_concurrency
         )
         expected = min(ready_count, workload.max_concurrency)
-        assert len(indices & record.assignments.keys()) == expected, "max_concurrency is not exact"
+        permit_count = sum(map(count_permits, indices & record.assignments.keys()))
+        assert permit_count == expected, "max_concurrency is not exact"
 
     def _check_status(self, workload, record):
         graph = self._graphs[workload.run_id]

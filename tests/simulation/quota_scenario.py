@@ -1,6 +1,7 @@
 """The system scenario under a quota that changes while workers and leaders fail."""
 
 import collections
+import contextlib
 import math
 import random
 import sys
@@ -25,8 +26,10 @@ class QuotaChanges:
         self._random = random.Random(seed)
         self.max_slots = self._random.randint(1, 4)
         self._change_time = self._random.uniform(0, 2 * FAULT_DURATION_S)
+        self._first_max_slots, self._granted_tasks = self.max_slots, set()
 
     def start_enforcer(self, application):
+        self._system = application._system
         gateway, process = application.gateway, application._replica.process
 
         def call_later(delay_s, callback):
@@ -65,24 +68,44 @@ class QuotaChanges:
             counts = [min(x.spec.template.cpu_count, run.max_slots) for x in (*tasks, started_task)]
             assert sum(counts) <= run.granted_slot_count, "a start exceeds the grant"
             self.counters["starts within a grant"] += 1
+            self._granted_tasks.add(started_task)
+            self._check_quota(started_task)
+
+    def _check_quota(self, started_task):
+        """All workers together stay within the larger quota, unless one was given up as lost."""
+        system = self._system
+        if system.counters["suspicions"] or not self.max_slots:
+            return
+        states = [worker.scheduler.state for worker in system.list_live_workers()]
+        tasks = {x for state in states for x in (*state.slot_holders, *state.suspended_tasks)}
+        counts = [
+            min(task.spec.template.cpu_count, self.max_slots, self._first_max_slots)
+            for task in tasks & self._granted_tasks | {started_task}
+            if not system.checker.is_finished(task.spec.run_id)
+        ]
+        assert sum(counts) <= max(self.max_slots, self._first_max_slots), (
+            "a start exceeds the quota"
+        )
+        self.counters["starts within the quota"] += 1
 
 
-def simulate_quotas(seed):
+@contextlib.contextmanager
+def apply_quotas(seed):
+    """Yield the counters of the checks."""
     changes = QuotaChanges(seed)
     handle_leadership, set_task_state = (
         StoreApplication.handle_leadership,
         WorkerState.set_task_state,
     )
-    compute_work_s = RecoveryBounds._compute_work_s
+    count_slots = RecoveryBounds._count_slots
 
     def start_leader(application, is_leader):
         handle_leadership(application, is_leader)
         if is_leader:
             changes.start_enforcer(application)
 
-    def compute_limited_work_s(bounds, tasks):
-        slot_count = sum(x.scheduler.state.slot_count for x in bounds._system.list_live_workers())
-        return compute_work_s(bounds, tasks) * max(slot_count / (changes.max_slots or math.inf), 1)
+    def count_permitted_slots(bounds):
+        return min(count_slots(bounds), changes.max_slots or math.inf)
 
     def set_checked_state(state, task, task_state, *arguments):
         is_batch_start = task.state is BATCHED and sys._getframe(1).f_code.co_name == "start_batch"
@@ -93,11 +116,15 @@ def simulate_quotas(seed):
     with (
         patch.object(StoreApplication, "handle_leadership", start_leader),
         patch.object(WorkerState, "set_task_state", set_checked_state),
-        patch.object(RecoveryBounds, "_compute_work_s", compute_limited_work_s),
+        patch.object(RecoveryBounds, "_count_slots", count_permitted_slots),
     ):
+        yield changes.counters
+
+
+def simulate_quotas(seed):
+    with apply_quotas(seed) as quota_counters:
         if seed % 3:
             counters = simulate_system(seed, is_dynamic=bool(seed % 2), has_limits=seed % 5 == 0)
         else:
             counters = simulate_pools(seed)
-    counters.update(changes.counters)
-    return counters
+    return counters + quota_counters

@@ -96,8 +96,10 @@ class RecoveryBounds:
             time_s *= 1 + RETRY_COUNT * (task.behavior in (Behavior.FLAKY, Behavior.FAILING))
             path_times_s[key] = time_s + max((path_times_s.get(i, 0) for i in inputs), default=0)
             work_s += time_s
-        slot_count = sum(item.scheduler.state.slot_count for item in system.list_live_workers())
-        return work_s / max(slot_count, 1) + max(path_times_s.values(), default=0)
+        return work_s / max(self._count_slots(), 1) + max(path_times_s.values(), default=0)
+
+    def _count_slots(self):
+        return sum(item.scheduler.state.slot_count for item in self._system.list_live_workers())
 
     def _check_budgets(self, runs):
         leak_times = {}

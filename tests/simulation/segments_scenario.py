@@ -42,7 +42,8 @@ def _handle_leadership_with_slow_hints(application, is_leader):
     application.state.start_call = SlicedCall.finish
 
 
-def simulate_segments(seed):
+@contextlib.contextmanager
+def apply_segments():
     with contextlib.ExitStack() as stack:
         for name, value in LOWERED_LIMITS.items():
             stack.enter_context(patch(f"caravel.{name}", value))
@@ -53,4 +54,9 @@ def simulate_segments(seed):
                 handle_leadership=_handle_leadership_with_slow_hints,
             )
         )
+        yield
+
+
+def simulate_segments(seed):
+    with apply_segments():
         return simulate_system(seed, is_dynamic=bool(seed % 2), has_limits=seed % 3 == 0)

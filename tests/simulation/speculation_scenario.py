@@ -149,19 +149,6 @@ class SpeculationChecker(PromiseChecker):
         self._system.counters["second attempts that won"] += winner.epoch in second_epochs
         task.latest_execution = winner.epoch, winner.worker_id
 
-    def _check_concurrency(self, workload, record, graph):
-        """A task counts twice from its first second attempt on."""
-        failed_indices = {item.task_index for item in record.task_failures}
-        weights = {
-            index: 2 if (x := record.fault_counts.get(index)) and x.second_attempt_count else 1
-            for index, task in enumerate(graph.tasks)
-            if workload.is_limited(task) and index not in failed_indices
-            if record.ready_indices[index] is not None and record.outputs[index] is None
-        }
-        permit_count = sum(weights[index] for index in weights.keys() & record.assignments.keys())
-        expected = min(sum(weights.values()), workload.max_concurrency)
-        assert permit_count == expected, "max_concurrency is not exact"
-
 
 def simulate_speculation(seed):
     generator = random.Random(seed)
