@@ -22,6 +22,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import generate_retry_run_id
 from caravel.protocol.plan_packing import measure_plan_size, pack_plan, unpack_plan
+from caravel.protocol.quotas import Quota, UpdateQuotas
 from caravel.protocol.tasks import AttemptFailure, BlobReceipt, TaskOutput
 from caravel.protocol.time_slices import SlicedCall
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
@@ -38,6 +39,8 @@ from caravel.store.commands import (
     encode_batch,
 )
 from caravel.store.history.run_history import RunHistory
+from caravel.store.leader.quotas.enforcer import QuotaEnforcer
+from caravel.store.leader.worker_gateway import WorkerGateway
 from caravel.store.runs import columns
 from caravel.store.runs.deferred_tasks import AdvanceRun
 from caravel.store.runs.record import RunHeader, decode_record, is_segmented
@@ -108,6 +111,16 @@ def build_add_run(inputs, finish_branches=False):
 def list_parts(operation):
     data, run_id = encode_submission(operation), operation.header.run_id
     return [StageRun(run_id, data[:50], True, False), StageRun(run_id, data[50:], False, True)]
+
+
+def test_new_leader_applies_the_quota_to_a_large_run(shard):
+    shard.apply_operation(UpdateQuotas([Quota("ada", 2)]))
+    shard.apply_operation(build_add_run(FLAT_INPUTS))
+    shard.state.start_call = SlicedCall.finish
+    gateway = WorkerGateway(shard.state, Mock(), list)
+    QuotaEnforcer(shard.state, gateway, Mock(), Mock())
+    assert is_segmented(shard.record)
+    assert gateway.hints.get_run_hints(RUN_ID).get_summary().max_slots == 2
 
 
 def test_packed_plan_is_smaller_and_unpacks_to_the_original():

@@ -54,6 +54,7 @@ class QuotaEnforcer:
         self._next_allocation_time = self._next_order_time = self._resume_time = 0.0
         self._hints.get_max_slots = self._get_max_slots
         self._hints.get_team = lambda user: state.quotas.teams.get(user, user)
+        self._hints.refresh_max_slots()  # The gateway has already created the hints of large runs.
         workers.on_slot_demand, workers.on_session_end = self._handle_demand, self._remove_session
 
     def _get_max_slots(self, run: ActiveRun) -> int:
