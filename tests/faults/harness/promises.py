@@ -153,9 +153,8 @@ def check_log_order(run):
     for index, (inputs, _, ready_index, commit_index) in enumerate(run.tasks or []):
         input_indices = [run.tasks[input_index][3] for input_index in inputs]
         expected = None if None in input_indices else max(input_indices, default=ready_index)
-        is_deferred = index in deferrable_indices and expected is not None
-        if is_deferred and (ready_index is None or ready_index > expected):
-            expected = ready_index
+        if ready_index is None and index in deferrable_indices and run.final_statuses == {"failed"}:
+            expected = None
         if ready_index != expected and not _may_await_replacement(run, inputs):
             yield "P3", f"task index={index} has ready_index={ready_index}, expected={expected}"
         if commit_index is None:
@@ -166,7 +165,7 @@ def check_log_order(run):
 
 
 def _list_deferrable_indices(run):
-    """Return the readers of an output that follow its first segment, which become ready later."""
+    """Return the readers of each output beyond its first segment, which are released later."""
     readers, segment_size = collections.defaultdict(list), run.graph.get("segment_task_count")
     for index, (inputs, *_) in enumerate(run.tasks if segment_size and run.tasks else []):
         for input_index in inputs:
