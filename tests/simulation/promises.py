@@ -21,7 +21,9 @@ def _list_deferred_indices(record):
     graph = TaskGraph(record.plan, record.expansions) if record.deferred_tasks else None
     for tasks in record.deferred_tasks:
         if tasks.input_index is None:
-            indices.update(x for x in range(tasks.start, tasks.stop) if not graph.get_inputs(x))
+            for index in range(tasks.start, tasks.stop):
+                if record.reused_indices.keys() >= set(graph.get_inputs(index)):
+                    indices.add(index)
         else:
             successors = graph.get_successors(graph.get_result_index(tasks.input_index))
             indices.update(successors[tasks.start : tasks.stop])

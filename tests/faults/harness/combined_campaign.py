@@ -5,8 +5,10 @@ import dataclasses
 import functools
 import itertools
 import operator
+from unittest.mock import patch
 
 import caravel
+from caravel.protocol import limits
 from tests.faults.harness import operations
 from tests.faults.harness.campaign import check_cluster, inject_faults
 from tests.faults.harness.cluster import FaultCluster
@@ -18,7 +20,7 @@ from tests.faults.harness.combined_load import (
 )
 from tests.faults.harness.faults import drain_worker
 from tests.faults.harness.key_load import KeyLoad, store_earlier_keys
-from tests.faults.harness.lowered_thresholds import lower_thresholds
+from tests.faults.harness.lowered_thresholds import SEGMENT_TASK_COUNT, lower_thresholds
 from tests.faults.harness.patches import build_patch_environment, extend_silence_limit
 from tests.faults.harness.pipeline_campaign import (
     restore_backup,
@@ -40,7 +42,10 @@ def run_combined_campaign(directory, settings, load_settings, patches, earlier_p
     patches += (lower_thresholds,) if has_faults else (lower_thresholds, extend_silence_limit)
     options["environment"] = build_patch_environment(directory, dict.fromkeys(patches))
     worker_count = options.pop("workers")
-    with FaultCluster(directory, workers=0, **options) as cluster:
+    with (
+        patch.object(limits, "SEGMENT_TASK_COUNT", SEGMENT_TASK_COUNT),  # Clients pack their plans.
+        FaultCluster(directory, workers=0, **options) as cluster,
+    ):
         keys = KeyLoad(
             cluster, store_earlier_keys(cluster, earlier_python) if earlier_python else {}
         )

@@ -165,12 +165,13 @@ def check_log_order(run):
 
 
 def _list_deferrable_indices(run):
-    """Return the readers of each output beyond its first segment, which are released later."""
+    """Return the readers of each wide fan-out that its commit does not release at once."""
     readers, segment_size = collections.defaultdict(list), run.graph.get("segment_task_count")
     for index, (inputs, *_) in enumerate(run.tasks if segment_size and run.tasks else []):
         for input_index in inputs:
             readers[input_index].append(index)
-    return {index for indices in readers.values() for index in indices[segment_size:]}
+    wide_fan_outs = [indices for indices in readers.values() if len(indices) > segment_size]
+    return {index for indices in wide_fan_outs for index in indices[segment_size // 2 :]}
 
 
 def _may_await_replacement(run, input_indices):
