@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import operator
+import os
 import random
 import shutil
 import signal
@@ -14,6 +15,7 @@ import threading
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
 
 import caravel
 from tests.faults.harness.cluster import run_cluster_command
@@ -54,8 +56,9 @@ def store_earlier_keys(cluster, python):
     for name in names:
         shutil.rmtree(cluster.get_directory(name))
         cluster.remove_marker(name)
-    subprocess.check_call([python, "-c", _INITIALIZING_PROGRAM, cluster.cluster_file])
     with contextlib.ExitStack() as resources:
+        resources.enter_context(patch.dict(os.environ, PYTHONPATH=""))
+        subprocess.check_call([python, "-c", _INITIALIZING_PROGRAM, cluster.cluster_file])
         for name in names:
             spec = cluster.specs[name]
             options = f"--shard={spec.shard_index}", f"--replica={spec.replica_index}"
