@@ -166,7 +166,8 @@ def check_log_order(run):
 
 def _list_deferrable_indices(run):
     """Return the readers of each wide fan-out that its commit does not release at once."""
-    readers, segment_size = collections.defaultdict(list), run.graph.get("segment_task_count")
+    readers = collections.defaultdict(list)
+    segment_size = run.graph and run.graph.get("segment_task_count")
     for index, (inputs, *_) in enumerate(run.tasks if segment_size and run.tasks else []):
         for input_index in inputs:
             readers[input_index].append(index)
