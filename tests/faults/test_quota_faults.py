@@ -17,6 +17,11 @@ def square_slowly(value, release_path):
     return value * value
 
 
+def find_both_leaders(cluster):
+    leaders = {node.shard: node for node in cluster.list_nodes() if node.is_leader}
+    return len(leaders) == 2 and list(leaders.values())
+
+
 def test_runs_finish_and_the_quota_stays_after_kills(tmp_path):
     with (
         caravel.LocalCluster(workers=3, slots=2, shards=2, replicas=3) as cluster,
@@ -27,10 +32,8 @@ def test_runs_finish_and_the_quota_stays_after_kills(tmp_path):
         nodes = [square_slowly.bind(value, release_path) for value in range(40)]
         runs = [client.submit(caravel.task(sum).bind(nodes), user="ada") for _ in range(3)]
         wait_until(lambda: any(run.get_info().committed_count for run in runs), TIMEOUT_S)
-        cluster_nodes = cluster.list_nodes()
-        worker = next(node for node in cluster_nodes if node.role == "worker")
-        leaders = {node.shard: node for node in cluster_nodes if node.is_leader}
-        for node in (worker, *leaders.values()):
+        worker = next(node for node in cluster.list_nodes() if node.role == "worker")
+        for node in (worker, *wait_until(lambda: find_both_leaders(cluster))):
             os.kill(node.pid, signal.SIGKILL)
         release_path.touch()
         assert [run.result(TIMEOUT_S) for run in runs] == [sum(x * x for x in range(40))] * 3

@@ -40,7 +40,9 @@ def hold_suspensions(scenario, barrier):
         processes = []
         for process in psutil.Process().children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess):
-                processes += [process] * (process.status() == psutil.STATUS_STOPPED)
+                is_executor = "caravel.executor.templates" in process.cmdline()
+                if is_executor and process.status() == psutil.STATUS_STOPPED:
+                    processes.append(process)
         return processes
 
     run = submit_blocked_run(scenario, WORKER_COUNT, barrier, priority=1)

@@ -72,16 +72,20 @@ def test_metrics_and_health_cover_every_node(shell):
         samples = [sample for family in families for sample in family.samples]
         return {sample.labels["node"]: sample.value for sample in samples if sample.name == name}
 
+    def scrape_all_nodes(name):
+        """A scrape omits a node that answers late."""
+        return wait_until(lambda: (values := scrape_metric(name)).keys() == nodes.keys() and values)
+
     wait_until(lambda: fetch_path(address, "/health")[0] == 200)
     wait_until(lambda: scrape_metric("caravel_worker_slots") == {"worker-0": 3})
-    wait_until(lambda: scrape_metric("caravel_process_cpu_seconds_total").keys() == nodes.keys())
+    scrape_all_nodes("caravel_process_cpu_seconds_total")
     with caravel.connect(shell.cluster_file) as client:
         client.submit(caravel.task(abs).bind(-1)).result(timeout=60)
     wait_until(lambda: scrape_metric("caravel_worker_commit_seconds_count") == {"worker-0": 1})
     wait_until(lambda: sum(scrape_metric("caravel_store_leader_commits_total").values()) == 1)
     assert sum(scrape_metric("caravel_store_worker_writes_total").values()) > 1
     wait_until(lambda: sorted(scrape_metric("caravel_shard_leaders").values()) == [0, 0, 1])
-    free_sizes, disk_sizes = (scrape_metric(f"caravel_disk_{x}_bytes") for x in ("free", "size"))
+    free_sizes, disk_sizes = (scrape_all_nodes(f"caravel_disk_{x}_bytes") for x in ("free", "size"))
     assert all(0 < free_sizes[name] <= disk_sizes[name] for name in nodes)
     with caravel.connect(shell.cluster_file) as client:
         client.submit(caravel.task(abs).map(range(50)), pool="empty")

@@ -176,7 +176,7 @@ def test_team_shares_one_quota_and_one_row_of_usage(cluster, admin, shell, tmp_p
         wait_until(lambda: count_started_tasks(tmp_path), TIMEOUT_S)
         second_run = submit_blocked_run(admin, tmp_path, "b", 3, user="bob")
         wait_for_quota_reason(second_run, "maps")
-        assert "quota of 'maps'" in shell.run(f"status {second_run.id} {option}")
+        wait_until(lambda: "quota of 'maps'" in shell.run(f"status {second_run.id} {option}"))
         release_tasks(tmp_path, "ab", 3)
         assert [first_run.wait(TIMEOUT_S), second_run.wait(TIMEOUT_S)] == ["completed"] * 2
     (row,) = [x for x in shell.run_json(f"usage --by-team {option}") if x["team"] == "maps"]

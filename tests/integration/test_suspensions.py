@@ -3,11 +3,14 @@
 import contextlib
 import os
 import time
+from unittest.mock import patch
 
 import psutil
 import pytest
 
 import caravel
+from caravel.worker.scheduling import suspension_policy
+from tests.faults.harness.patches import extend_silence_limit, start_patched_cluster
 from tests.support import is_process_alive, run_caravel, wait_until
 
 TIMEOUT_S = 200
@@ -22,9 +25,17 @@ def wait_for_release(directory, name):
     return name
 
 
+def extend_suspension_credit():
+    """A task otherwise resumes after about 11 s, which a command on a busy machine can take."""
+    return patch.object(suspension_policy, "INITIAL_CREDIT_S", suspension_policy.MAX_SUSPENSION_S)
+
+
 @pytest.fixture(scope="module")
-def cluster():
-    with caravel.LocalCluster(workers=1, slots=2, memory_limit=2**27) as local_cluster:
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("faults")
+    patches = [extend_suspension_credit, extend_silence_limit]
+    options = {"workers": 1, "slots": 2, "memory_limit": 2**27}
+    with start_patched_cluster(directory, patches, **options) as local_cluster:
         yield local_cluster
 
 
