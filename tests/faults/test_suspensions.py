@@ -33,8 +33,12 @@ def wait_for_full_slots(scenario, run):
 
 
 @contextlib.contextmanager
-def hold_suspensions(scenario, barrier):
-    """Yield stopped executors, whose slots an urgent run keeps until `barrier` is released."""
+def hold_suspensions(scenario, load, barrier):
+    """Yield stopped executors, whose slots an urgent run keeps until `barrier` is released.
+
+    Afterwards the short runs of `load` must get slots again. The urgent run need not: its tasks
+    have become as long as the body, and may suspend only tasks with twice that much credit.
+    """
 
     def list_stopped_processes():
         processes = []
@@ -45,10 +49,15 @@ def hold_suspensions(scenario, barrier):
                     processes.append(process)
         return processes
 
-    run = submit_blocked_run(scenario, WORKER_COUNT, barrier, priority=1)
+    submit_blocked_run(scenario, WORKER_COUNT, barrier, priority=1)
     yield wait_until(list_stopped_processes, RUN_TIMEOUT_S)
     scenario.release_barrier(barrier)
-    assert scenario.wait_for_run(run) == "completed"
+    wait_for_progress(load, run_count=3)
+
+
+def complete_runs(scenario):
+    scenario.release_barrier("long")
+    assert set(map(scenario.wait_for_run, scenario.runs)) == {"completed"}
 
 
 def test_suspended_tasks_survive_a_pause_an_election_kills_and_a_drain(start_scenario):
@@ -56,32 +65,31 @@ def test_suspended_tasks_survive_a_pause_an_election_kills_and_a_drain(start_sce
     cluster, names = scenario.cluster, scenario.cluster.list_workers()
     long_run = fill_slots(scenario)
     with scenario.apply_load(LOAD) as load:
-        with hold_suspensions(scenario, "pause"), faults.keep_paused(cluster, names[:1]):
+        with hold_suspensions(scenario, load, "pause"), faults.keep_paused(cluster, names[:1]):
             cluster.stop_nodes(leader_names := [cluster.find_leader(0)])
             cluster.start_nodes(leader_names)
             wait_for_progress(load, run_count=3)
-        with hold_suspensions(scenario, "kill") as processes:
+        with hold_suspensions(scenario, load, "kill") as processes:
             cluster.stop_nodes(names)
             wait_until(lambda: not list_live_processes(processes))
             cluster.start_nodes(names)
         wait_for_full_slots(scenario, long_run)
-        with hold_suspensions(scenario, "drain"):
+        with hold_suspensions(scenario, load, "drain"):
             cluster.signal_nodes(names, signal.SIGTERM)
             scenario.release_barrier("long")
             scenario.release_barrier("drain")
             cluster.wait_until_ready(cluster.add_workers(1))
             wait_until(lambda: not any(cluster.get_process(x).is_alive for x in names), 120)
-        assert scenario.wait_for_run(long_run) == "completed"
+        complete_runs(scenario)
     scenario.assert_promises()
 
 
 def test_suspended_tasks_survive_a_partition(start_scenario):
     scenario = start_scenario(workers=WORKER_COUNT, uses_network=True)
-    long_run = fill_slots(scenario)
+    fill_slots(scenario)
     with scenario.apply_load(LOAD) as load:
-        with hold_suspensions(scenario, "partition"):
+        with hold_suspensions(scenario, load, "partition"):
             generator = faults.create_fixed_generator(3, lambda: wait_for_progress(load, 3))
             faults.separate_workers_from_store(scenario.cluster, generator)
-        scenario.release_barrier("long")
-        assert scenario.wait_for_run(long_run) == "completed"
+        complete_runs(scenario)
     scenario.assert_promises()
