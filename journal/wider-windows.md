@@ -51,3 +51,10 @@ I traced the 13 slowest runs of each "after" measurement [on 91 machines](stripe
 | With that lead | 1.939 | 2.95 | 3.58 | 3.30 | 3.42 |
 
 The lead gains 0.02 to 0.04 in the mean and about 0.1 at p90, and **nothing at p99**, which is Seismology's one link. It was kept, with a quarter second of the link in place of 64 MB. It has not run on machines.
+
+## A test that the lead exposed
+
+`test_copies_bound_the_recomputation[0-k_means-partition]` then took 11.5 s against its bound of 9.5 s. Of 32 seeds, three had taken that long before the change, and six after it, one of them 39.6 s.
+The test drew the partition's direction at random. In the two slow seeds that I traced, the isolated worker received nothing, while its heartbeats and keepalives still arrived, so nobody suspected it.
+TCP cannot do that: with the ACKs dropped by nftables, a sender's new bytes stopped arriving within 0.15 to 0.5 s. The simulator's streams have no ACKs, which suits its checks of safety but not a bound on time.
+The test now runs all three directions with the same bound, and the worker that receives nothing goes silent after 0.5 s. A proxy that forwards only one direction would still cost those 7 to 37 s.

@@ -15,6 +15,8 @@ TASK_DURATION_S = 0.25
 STAGE_COUNT = 60
 RUN_DURATION_S = STAGE_COUNT * TASK_DURATION_S
 TIMEOUT_S = 200
+PARTITION_DIRECTIONS = "outbound", "inbound", "both"
+UNACKNOWLEDGED_SEND_S = 0.5  # Without ACKs, TCP delivers no new bytes after this time.
 SHAPES = {
     "chain": build_chain(STAGE_COUNT),
     "stencil": build_stencil(12, STAGE_COUNT),
@@ -81,7 +83,19 @@ def test_recovery_without_copies_costs_less_than_starting_again(system, shape_na
     assert max(task.execution_count for task in run.tasks) == 2
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause", "partition", "kill with election"])
+def partition_worker(system, worker, direction):
+    nodes = [item.node for item in system.list_live_workers() if item is not worker]
+    outbound = {(worker.node, node) for node in [*nodes, *range(len(system.shard.replicas))]}
+    inbound = {(destination, source) for source, destination in outbound}
+    links = {"outbound": outbound, "inbound": inbound, "both": outbound | inbound}[direction]
+    system.network.blocked_links = set(links)
+    if direction == "inbound":
+        system.clock.call_later(
+            UNACKNOWLEDGED_SEND_S, system.network.blocked_links.update, outbound
+        )
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", *PARTITION_DIRECTIONS, "kill with election"])
 @pytest.mark.parametrize("shape_name", SHAPES)
 def test_copies_bound_the_recomputation(system, shape_name, fault):
     run = IterativeRun(system, SHAPES[shape_name])
@@ -89,9 +103,8 @@ def test_copies_bound_the_recomputation(system, shape_name, fault):
     worker = run.list_owners()[0]
     if fault == "pause":
         worker.process.pause(TIMEOUT_S)
-    elif fault == "partition":
-        nodes = [item.node for item in system.list_live_workers()]
-        system.network.partition([*nodes, *range(len(system.shard.replicas))], {worker.node})
+    elif fault in PARTITION_DIRECTIONS:
+        partition_worker(system, worker, fault)
     else:
         run.replace_worker(worker)
     if fault == "kill with election":
