@@ -112,3 +112,5 @@ and about 8,000 for the other versions. No test had more than 0.6% of that, so t
 | The main stage starts when the first of the other versions has ended | No gain in time. Its longest scripts had started among 64 test processes. |
 
 Not done: lower constants for the heaviest scripts, and a faster deletion. That of 80,000 blobs takes 42 s on busy cores, and 47 s with 0.5.0.
+
+With these changes and 7,217 tests, a run took 1,199 s beside other test runs on all its cores. Its main stage began at 365 s. No core was idle for long, so the aim of 750 s was missed.
