@@ -236,3 +236,20 @@ Only `test_usage.py` failed for that reason, since its expected sum included sus
 
 On 0.4.0 the changed `large_deletion_leaks_blobs.py` fails both checks, with 14,464 blobs and 82 s. The changed scripts of N16, N155 and N360 fail there too.
 That of N362 stops in its setup there, and that of N426 was not run on an earlier source.
+
+## Review of the simulator's checks for quotas, second attempts and large runs
+
+A model that wrote none of these changes compared each with the check that it replaced.
+
+| Check | Verdict | Change |
+|---|---|---|
+| The grant check of `quotas` | It replaced nothing, but saw only the starting worker's own grant. A leader could grant any number of slots. | Each start now also checks the sum over all workers, until a worker is suspected. That found [N910](bugs/N910-large-run-leaves-its-quota.md). |
+| Its recovery bound | Too loose: it also multiplied the critical path by slots / `max_slots`. | Only the work is divided by the smaller count. |
+| `SpeculationChecker`: "an older execution won" | As strict. Without a second attempt it names the exact attempt, where the original names a worker. With one, it accepts any since the last ordinary attempt, and `record_grant` refuses two confirmed ones. | None |
+| Its check of `max_concurrency` | Weaker: it ignored the assignment of a task that is not ready or is committed. | The override is deleted. The original check counts a second attempt twice. |
+| The time bounds of `test_speculation.py` | They replaced none on main. They are 3, 5, 10 and 10 s for 1.7, 3.0, 6.3 and 5.8 s, and a missed hang takes 3,000 s. They would miss a slowdown of under 60%. | None |
+| P3 with deferred tasks | As strict: readiness must still match exactly. It trusts the record's list of deferred tasks, but a seeded bug covers skipped ones and the recovery bound covers stuck ones. | It wrongly refused a retry's reused tasks and roots, which no scenario had combined with segments. |
+| Subsets | They changed no check. | None |
+
+The reviewer also changed the history check, which needs a review itself: a failed run may have readers of a wide fan-out that were never ready,
+and a speculative task may execute twice. Both apply only to the records of `--combined`.
