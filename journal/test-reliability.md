@@ -237,7 +237,7 @@ Only `test_usage.py` failed for that reason, since its expected sum included sus
 On 0.4.0 the changed `large_deletion_leaks_blobs.py` fails both checks, with 14,464 blobs and 82 s. The changed scripts of N16, N155 and N360 fail there too.
 That of N362 stops in its setup there, and that of N426 was not run on an earlier source.
 
-## Review of the simulator's checks for quotas, second attempts and large runs
+## Review of the checks for quotas, second attempts and large runs
 
 A model that wrote none of these changes compared each with the check that it replaced.
 
@@ -250,6 +250,10 @@ A model that wrote none of these changes compared each with the check that it re
 | The time bounds of `test_speculation.py` | They replaced none on main. They are 3, 5, 10 and 10 s for 1.7, 3.0, 6.3 and 5.8 s, and a missed hang takes 3,000 s. They would miss a slowdown of under 60%. | None |
 | P3 with deferred tasks | As strict: readiness must still match exactly. It trusts the record's list of deferred tasks, but a seeded bug covers skipped ones and the recovery bound covers stuck ones. | It wrongly refused a retry's reused tasks and roots, which no scenario had combined with segments. |
 | Subsets | They changed no check. | None |
+| `test_copies_bound_the_recomputation` | Stricter in running all three directions, with the same bound. It no longer covers a worker that receives nothing while its messages keep arriving. Dropped packets cannot cause that with TCP, but a broken proxy can. | None |
+| The fan-out of 5,000 in `test_leader_loss_during_a_wide_graph` | As strict as in 0.5.0, but below the threshold of 8,192. So in CI only the simulator has deferred tasks under faults. | None |
+| `tests/faults/test_suspensions.py` | The urgent run need no longer finish while long tasks hold every slot, which the manual does not promise once its own tasks are long. Three short runs must instead, and every run must complete. Accepted. | None |
+| `test_quota_faults.py` | Stricter: both leaders are always killed. | None |
 
 The reviewer also changed the history check, which needs a review itself: a failed run may have readers of a wide fan-out that were never ready,
 and a speculative task may execute twice. Both apply only to the records of `--combined`.
