@@ -44,7 +44,8 @@ The checks found one bug of the product, [N910](bugs/N910-large-run-leaves-its-q
 | Without keys of 0.5.0 | 3 + 1 | 30 | 64 | 276 (1,191) | 66 | 10 (1) | 39 | 4, 7 |
 | The same, without partitions | 3 + 1 | 30 | 67 | 330 (1,342) | 69 | 12 (4) | 98 | 4, 7 |
 | With keys of 0.5.0 | 3 + 1 | 0 | 44 | 302 (738) | 28 | 9 (4) | 98 | 4, 6 |
-FINAL
+| The same with faults, last, on 0f5d4672 | 3 + 1 | 60 | 92 | 587 (1,921) | 93 | 18 (7) | 139 | 4, 7 |
+
 No scheduled time was missed. The slots are a lower bound, since only deterministic functions that return record their time.
 
 A script also ran nine runs of 11,432 tasks with the real thresholds, a quota, a key and second attempts. It killed both leaders or all replicas seven times in each:
@@ -55,7 +56,7 @@ around the submission, in the middle, around the cancellation or failure, the re
 | The 15 existing scenarios, from seed 910000 | 1,950, at least 120 each | 0 |
 | `quotas` with the stricter checks | 210 | 0 |
 | `combined`, while it was written | 240 | 3: N910, and two [errors of the check](test-reliability.md#review-of-the-checks-for-quotas-second-attempts-and-large-runs) |
-| `combined`, afterwards | 420 | 1: [N911](bugs/N911-two-waits-for-a-worker-exceed-the-bound.md), a time bound |
+| `combined`, afterwards | 540 | 1: [N911](bugs/N911-two-waits-for-a-worker-exceed-the-bound.md), a time bound |
 
 **A full quota delays a user's small runs.** With one, runs of under 1 s of work took up to 64 s under faults. A suspension frees no slot of a quota,
 so each step of such a run can wait for the same user's long task, whatever its priority. In a repeat, samples of the running tasks showed that and no stall. The slowest campaign itself was not sampled.
