@@ -257,3 +257,37 @@ A model that wrote none of these changes compared each with the check that it re
 
 The reviewer also changed the history check, which needs a review itself: a failed run may have readers of a wide fan-out that were never ready,
 and a speculative task may execute twice. Both apply only to the records of `--combined`.
+
+## Review of the changes since fec640e9
+
+A model that wrote none of them read each change to an existing test in `tests/faults`, `tests/regressions` and `tests/integration`. None had to be restored.
+Verdicts without a named release or a seeded bug are from reading.
+
+| Change | Verdict |
+|---|---|
+| `test_slow_workers.py` waits for three batches that avoid the slow worker | It accepts more, but catches its bug: with `is_slow=False` in loads and moves, no three batches avoided it in 120 s. |
+| The longer pauses of N155, and the longer timeouts of N119 | As strict. Both scripts fail on 0.4.0, the latter with 0 of 1,101 tasks after 300 s. |
+| `large_deletion_leaks_blobs.py` absorbs the script of N15 | Both verdicts remain. The space has 360 s to be freed, instead of 20 s without a change, which is still below the orphan delay. A replica that stalls for over 3 s at the run's end can keep a late upload, and so fail it. |
+| N16 counts 17,000 requests instead of 170 s | As strict for repeated uploads. A stall without requests now has 600 s. |
+| N360 accepts 5% of attempts without the line | As strict for the repeated line, looser for a missing one |
+| `extend_silence_limit` in tests without faults | The same assertions. These tests no longer catch a worker that is suspected without cause. |
+| `test_seeded_bugs.py`, `test_spread_results.py` | As strict. A correct system is observed for as long as before, and each repeated campaign is checked. |
+| Waits for a leader, a `pid` or a stall reason; longer timeouts of setups and refusals; N362, N426 | As strict |
+| Keys with `shard-local:`, `preemptible=False`, and suspended time in `test_usage.py` | They keep the tests' earlier conditions. No other test needs its key on shard 0. |
+| The history check exempts deferred readers of a failed run, and speculative tasks from single execution | As strict for the earlier loads, whose graphs lack those fields. Both exemptions are documented behavior. |
+| `test_client_context.py` uses `printenv`; the expected failures of K20, K76, N103 and N800 to N802 became tests | As strict, or stricter. K20 and N103 keep an expected failure for their remaining case. |
+
+### Hazards in the tests added since fec640e9
+
+| Hazard | Change |
+|---|---|
+| `faults/test_suspensions.py` required its urgent run to complete after each fault. Those tasks last as long as the fault, and a long task suspends no other. With a fault of 40 s, 2 of 6 runs timed out. | Three runs of the load must complete instead, and every run at the end. Faults of 0 to 45 s passed. |
+| That test took any stopped process for a suspended executor, which failed once under `tests/disturbance.py`. | It selects executors. My first selection, the workers' descendants, found none. |
+| `integration/test_suspensions.py` had to see a suspension within its credit of about 11 s, and counted executions. | A larger credit, and `extend_silence_limit` |
+| `test_cluster_commands.py` read the disk sizes of all nodes from one scrape, and `test_quotas.py` a stall reason from one command. | They wait for the same values. |
+| `test_quota_faults.py` killed no leader that missed one probe. | It waits for both leaders. |
+
+The 396 new unit, integration and fault tests then had no failure in one run with 7 processes on 3 cores, and 94 stops of up to 10 s.
+
+Two suspected hazards did not show. A withdrawn pool held its task although the workers were paused during the change, in 6 of 6 runs.
+The 100 queued runs of `leader_change_crashes_busy_workers.py` do not suspend its recomputation, so they stay queued.
