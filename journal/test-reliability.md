@@ -274,7 +274,8 @@ Verdicts without a named release or a seeded bug are from reading.
 | `test_seeded_bugs.py`, `test_spread_results.py` | As strict. A correct system is observed for as long as before, and each repeated campaign is checked. |
 | Waits for a leader, a `pid` or a stall reason; longer timeouts of setups and refusals; N362, N426 | As strict |
 | Keys with `shard-local:`, `preemptible=False`, and suspended time in `test_usage.py` | They keep the tests' earlier conditions. No other test needs its key on shard 0. |
-| The history check exempts deferred readers of a failed run, and speculative tasks from single execution | As strict for the earlier loads, whose graphs lack those fields. Both exemptions are documented behavior. |
+| The history check exempts deferred readers of a failed run, and speculative tasks from single execution | As strict for the earlier loads, whose graphs lack those fields. Both exemptions are documented behavior, but the second does not check the limit of four executions. |
+| The simulator defers a retry's tasks whose inputs are all reused, and counts a second attempt twice | As strict. Without a reused task or a second attempt both checks are unchanged, and both still require an exact match. |
 | `test_client_context.py` uses `printenv`; the expected failures of K20, K76, N103 and N800 to N802 became tests | As strict, or stricter. K20 and N103 keep an expected failure for their remaining case. |
 
 ### Hazards in the tests added since fec640e9
