@@ -55,7 +55,18 @@ No idle cores were available later either: the whole test suite ran on them at a
 
 Scaling saved 28% of the worker-seconds, and more than doubled p99. The work itself was 702 worker-seconds. That is far worse than the model, and 336 runs are too few for a p99.
 In each trial all 8 workers had been started within 4 s of the step, yet with two seeds the whole peak was twice as slow. The likely cause is that workers which start on saturated cores are
-late and cold, and the backlog then outlasts a peak of 35 s. That was not verified. Repeat it on idle cores, with a longer peak.
+late and cold, and the backlog then outlasts a peak of 35 s. That was not verified.
+
+On an idle 32-core VM the loss is gone. These are the defaults, on d6a3faf1: 12 workers, and 18, 180 and 18 tasks/s for 30, 45 and 75 s. The fleets alternated, and every result was right.
+
+| Seed | Runs | Fixed: worker-seconds | p50 / p99 | Scaled from 0: worker-seconds | p50 / p99 |
+|---|---|---|---|---|---|
+| 31 | 207 | 1,800 | 1.05 / 1.78 | 1,061 | 1.10 / 1.91 |
+| 32 | 238 | 1,800 | 1.25 / 2.66 | 1,099 | 1.39 / 2.67 |
+| 33 | 183 | 1,800 | 1.05 / 1.67 | 1,046 | 1.11 / 1.89 |
+| Pooled, with p50 to the nearest 0.05 | 628 | 5,400 | 1.10 / 2.60 | 3,206 | 1.15 / 2.59 |
+
+Scaling saves 41%, as in the model. The pooled p99 is that of seed 32, whose peak loads both fleets; on the other two, scaling adds 0.1 and 0.2. The work itself was 1,646 worker-seconds.
 
 ## Start commands
 
