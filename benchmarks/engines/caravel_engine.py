@@ -42,7 +42,8 @@ class Client(EngineClient):
         self._is_speculative = getattr(options, "speculative", False)
 
     def submit_graph(self, graph: Graph, keys: list[Any], user: str) -> Submission:
-        options = {"user": user, "speculative": self._is_speculative}
+        # 0.5.0 refuses the option, whatever its value.
+        options = {"user": user} | ({"speculative": True} if self._is_speculative else {})
         if isinstance(graph, NodeGraph):
             run = self._client.submit([graph.bind_output()], timeout=None, **options)
         else:
