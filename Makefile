@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PYTEST := $(BIN)/pytest --numprocesses auto -rsfE
+PYTEST := $(BIN)/pytest --numprocesses auto --max-runnable-per-core 2 -rsfE
 
 .PHONY: demo test test-fast test-slow test-dask bytecode lint benchmark
 

@@ -2,12 +2,15 @@
 
 `durations.json` has the seconds of each long test, and for each file the mean of its other tests.
 The durations affect only the order, so the file may be out of date.
+With `--max-runnable-per-core`, a test's start also waits for the machine's run queue to shorten.
 """
 
 import collections
 import itertools
 import json
+import os
 import statistics
+import time
 from pathlib import Path
 
 import pytest
@@ -21,6 +24,8 @@ UNKNOWN_TEST_DURATION_S = 5
 # Consecutive tests of a file stay in one process for this long, and share the module's fixtures.
 MAX_BATCH_DURATION_S = 20
 MEMORY_SIZE_PER_PROCESS = 2 << 30  # With its clusters.
+MAX_START_DELAY_S = 30
+RUN_QUEUE_POLL_INTERVAL_S = 1
 
 
 def get_file_name(node_id):
@@ -101,7 +106,43 @@ class DurationRecorder:
         self._path.write_text(json.dumps(summary, indent=0, sort_keys=True) + "\n")
 
 
+def count_runnable_threads():
+    return int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
+
+
+class StartThrottle:
+    """Delays the next test while the run queue is long, as it is if the host withholds CPU time.
+
+    The delays never sum to more than the tests' durations, so no foreign load stops the suite.
+    """
+
+    def __init__(self, max_runnable_count):
+        self._max_runnable_count = max_runnable_count
+        self._delay_budget_s = 0
+
+    @pytest.hookimpl(wrapper=True, tryfirst=True)  # Before pytest-timeout starts its timer.
+    def pytest_runtest_protocol(self):
+        while (
+            self._delay_budget_s >= RUN_QUEUE_POLL_INTERVAL_S
+            and count_runnable_threads() > self._max_runnable_count
+        ):
+            time.sleep(RUN_QUEUE_POLL_INTERVAL_S)
+            self._delay_budget_s -= RUN_QUEUE_POLL_INTERVAL_S
+        return (yield)
+
+    def pytest_runtest_logreport(self, report):
+        self._delay_budget_s = min(self._delay_budget_s + report.duration, MAX_START_DELAY_S)
+
+
 def pytest_addoption(parser):
+    # It shortens each test on a saturated machine, so `make test` sets it. It is off by default
+    # because a large `-n` is the way to find races. See journal/test-reliability.md.
+    parser.addoption(
+        "--max-runnable-per-core",
+        type=float,
+        metavar="COUNT",
+        help="delay the start of a test while the machine has more runnable threads per core",
+    )
     parser.addoption(
         "--core-share",
         type=float,
@@ -119,6 +160,8 @@ def pytest_addoption(parser):
 def pytest_configure(config):
     if (path := config.getoption("write_durations")) and not hasattr(config, "workerinput"):
         config.pluginmanager.register(DurationRecorder(path))
+    if count := config.getoption("max_runnable_per_core"):
+        config.pluginmanager.register(StartThrottle(count * os.cpu_count()))
 
 
 @pytest.hookimpl(optionalhook=True)
