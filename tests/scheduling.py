@@ -1,7 +1,7 @@
 """A pytest plugin that distributes the longest tests first, by the durations of an earlier run.
 
 `durations.json` has the seconds of each long test, and for each file the mean of its other tests.
-The durations affect only the order, so the file may be out of date.
+The durations only order the tests and extend their timeouts, so the file may be out of date.
 With `--max-runnable-per-core`, a test's start also waits for the machine's run queue to shorten.
 """
 
@@ -24,6 +24,8 @@ UNKNOWN_TEST_DURATION_S = 5
 # Consecutive tests of a file stay in one process for this long, and share the module's fixtures.
 MAX_BATCH_DURATION_S = 20
 MEMORY_SIZE_PER_PROCESS = 2 << 30  # With its clusters.
+# A host that withheld half of the CPU time has slowed a test by a factor of 7.5.
+TIMEOUT_FACTOR = 30
 MAX_START_DELAY_S = 30
 RUN_QUEUE_POLL_INTERVAL_S = 1
 
@@ -162,6 +164,14 @@ def pytest_configure(config):
         config.pluginmanager.register(DurationRecorder(path))
     if count := config.getoption("max_runnable_per_core"):
         config.pluginmanager.register(StartThrottle(count * os.cpu_count()))
+
+
+def pytest_collection_modifyitems(config, items):
+    durations = json.loads(DURATIONS_PATH.read_text())
+    for item in items:
+        if item.nodeid in durations and not item.get_closest_marker("timeout"):
+            timeout_s = max(TIMEOUT_FACTOR * durations[item.nodeid], int(config.getini("timeout")))
+            item.add_marker(pytest.mark.timeout(timeout_s))
 
 
 @pytest.hookimpl(optionalhook=True)

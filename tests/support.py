@@ -12,6 +12,9 @@ import psutil
 
 # A call that is refused until its timeout names the cause only if one attempt has ended by then.
 REFUSAL_TIMEOUT_S = 8
+# For a wait that takes over 10 s on a saturated machine, and whose duration is no promise.
+# It is below the 600 s after which the product's own timeouts could end a hang.
+HANG_TIMEOUT_S = 500
 
 
 def find_paths(directory, pattern):

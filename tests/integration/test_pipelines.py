@@ -18,6 +18,7 @@ from caravel.cluster.inspection import probe_metrics
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.run_data_messages import ReadTasks, TaskDefinitions
 from tests.integration.client_tasks import wait_for_file
+from tests.probes import wait_for_metrics
 from tests.support import find_paths, run_caravel, wait_until
 
 EVERY_SECOND = "* * * * * *"
@@ -317,16 +318,26 @@ def test_metrics_count_runs_by_pipeline_and_status(cluster, client, name, tmp_pa
 
     def read_counts():
         reports = probe_metrics(config.shards[0], config.credentials).values()
-        counts = {
+        return {
             labels["status"]: values["runs_finished_total"]
             for report in reports
             for labels, values in report.labelled_values
             if labels.get("pipeline") == name
         }
-        latency_count = sum(sum(x.counts) for report in reports for x in report.histograms)
-        return latency_count >= 2 and counts
+
+    def count_latencies():
+        reports = wait_for_metrics(config.shards[0], config.credentials).values()
+        return sum(sum(x.counts) for report in reports for x in report.histograms)
+
+    def has_latency_of_each_run():
+        """A run that ends during an election has no latency, since no leader applies its end."""
+        previous_count = count_latencies()
+        for _ in range(2):
+            client.submit_pipeline(name, {"path": "present"}).result()
+        return count_latencies() >= previous_count + 2
 
     assert wait_until(read_counts) == {"completed": 2, "failed": 1, "cancelled": 1}
+    assert any(has_latency_of_each_run() for _ in range(3))
 
 
 def test_commands_need_no_code_to_submit(cluster, name, tmp_path):

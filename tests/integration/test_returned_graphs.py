@@ -15,7 +15,7 @@ import caravel
 from caravel.client.critical_path import find_critical_path
 from caravel.client.trace import build_trace
 from tests.integration.client_tasks import wait_for_file
-from tests.support import wait_until
+from tests.support import HANG_TIMEOUT_S, wait_until
 
 SCALE = 1
 
@@ -65,7 +65,7 @@ def compute(request):
     if request.param == "sequential":
         return caravel.run_sequential
     client = request.getfixturevalue("client")
-    return lambda outputs: client.submit(outputs).result(timeout=60)
+    return lambda outputs: client.submit(outputs).result(HANG_TIMEOUT_S)
 
 
 def test_output_of_a_task_is_the_result_of_its_graph(compute):

@@ -15,7 +15,7 @@ import caravel
 from caravel.graph.dask_adapter.birth_times import read_birth_time
 from tests.regressions.scripts import SUPPORT_DIRECTORY, list_scripts
 
-SCRIPT_TIMEOUT_S = 900
+SCRIPT_TIMEOUT_S = 2400
 SCRIPT_VARIABLES = {"PYTHONUNBUFFERED": "1", "AWS_EC2_METADATA_DISABLED": "true"}
 # The scripts of an operator choose ports that they bind only later.
 NETWORK_NAMESPACE_COMMAND = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]

@@ -11,7 +11,6 @@ from tests.simulation.seeded_bugs import RAFT_BUGS, SYSTEM_BUGS
 
 BUGS = {"raft": RAFT_BUGS, "system": SYSTEM_BUGS}
 MAX_SEARCHED_SEED_COUNT = 3000
-pytestmark = pytest.mark.timeout(900)  # The longest tests here take 90 s of CPU time.
 
 
 @pytest.mark.parametrize("seed", range(60))
