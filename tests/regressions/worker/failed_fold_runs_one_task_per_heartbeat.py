@@ -13,11 +13,11 @@ and are never released. The default has returned graphs, `--small` has outputs o
 import sys
 import time
 
-from _support import IS_CONTROL, exit_with_verdict, start_cluster
+from _serial_tasks import RUN_TIMEOUT_S, exit_with_concurrency_verdict
+from _support import IS_CONTROL, start_cluster
 
 import caravel
 
-TIMEOUT_S = 60
 FAILING_INDEX = None if IS_CONTROL else 3
 
 
@@ -49,14 +49,6 @@ for tile in tiles:
     total = add_tile.bind(total, tile)
 
 with start_cluster(slots=8, memory_limit=64 * 2**20) as cluster, cluster.connect() as client:
-    start_time = time.monotonic()
     run = client.submit(total, finish_branches=True)
-    next_report_s = 10
-    while not run.get_status().is_final and time.monotonic() - start_time < TIMEOUT_S:
-        time.sleep(0.2)
-        if time.monotonic() - start_time > next_report_s:
-            print(f"after {next_report_s} s: committed_count={run.get_info().committed_count}")
-            next_report_s += 10
-    print(f"duration_s={time.monotonic() - start_time:.1f}")
-    outcome = "a final status" if run.get_status().is_final else f"running after {TIMEOUT_S} s"
-exit_with_verdict("a final status", outcome)
+    run.wait(RUN_TIMEOUT_S)
+    exit_with_concurrency_verdict(run, "load_tile", len(tiles) - (not IS_CONTROL))

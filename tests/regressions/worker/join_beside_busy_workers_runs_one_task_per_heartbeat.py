@@ -10,11 +10,11 @@ The default has outputs of 60 kB, and passes on 0.4.0. `--large` has tiles of 2 
 import sys
 import time
 
-from _support import IS_CONTROL, exit_with_verdict, start_cluster, wait_until
+from _serial_tasks import RUN_TIMEOUT_S, exit_with_concurrency_verdict
+from _support import IS_CONTROL, start_cluster, wait_until
 
 import caravel
 
-TIMEOUT_S = 45
 SLOT_COUNT = 8
 BUSY_WORKER_COUNT = 0 if IS_CONTROL else 4
 COUNT, SIZE, DURATION_S = (400, 2_000_000, 0.2) if "--large" in sys.argv else (2000, 60_000, 0.05)
@@ -22,7 +22,7 @@ COUNT, SIZE, DURATION_S = (400, 2_000_000, 0.2) if "--large" in sys.argv else (2
 
 @caravel.task(cpus=SLOT_COUNT, preemptible=False)
 def train_model(index):
-    time.sleep(300)
+    time.sleep(RUN_TIMEOUT_S)
 
 
 @caravel.task
@@ -43,14 +43,6 @@ with (
     if BUSY_WORKER_COUNT:
         long_run = client.submit(train_model.map(range(BUSY_WORKER_COUNT)))
         wait_until(lambda: len(long_run.list_running_tasks()) == BUSY_WORKER_COUNT)
-    start_time = time.monotonic()
     run = client.submit(count_tiles.bind(load_tile.map(range(COUNT))))
-    next_report_s = 10
-    while not run.get_status().is_final and time.monotonic() - start_time < TIMEOUT_S:
-        time.sleep(0.2)
-        if time.monotonic() - start_time > next_report_s:
-            print(f"after {next_report_s} s: committed_count={run.get_info().committed_count}")
-            next_report_s += 10
-    print(f"duration_s={time.monotonic() - start_time:.1f}")
-    outcome = run.result() if run.get_status().is_final else f"running after {TIMEOUT_S} s"
-exit_with_verdict(COUNT, outcome)
+    assert run.result(RUN_TIMEOUT_S) == COUNT
+    exit_with_concurrency_verdict(run, "load_tile", COUNT)

@@ -12,11 +12,11 @@ The default has outputs of 60 kB, and passes on 0.4.0. `--large` has tiles of 2 
 import sys
 import time
 
-from _support import IS_CONTROL, exit_with_verdict, start_cluster
+from _serial_tasks import RUN_TIMEOUT_S, exit_with_concurrency_verdict
+from _support import IS_CONTROL, start_cluster
 
 import caravel
 
-TIMEOUT_S = 60
 DAY_COUNT = 40
 TILE_COUNT, SIZE, DURATION_S = (8, 2_000_000, 0.2) if "--large" in sys.argv else (50, 60_000, 0.05)
 
@@ -52,15 +52,6 @@ def fold_days(day_count):
 
 
 with start_cluster(slots=8, memory_limit=64 * 2**20) as cluster, cluster.connect() as client:
-    start_time = time.monotonic()
     run = client.submit(fold_days.bind(count_days.bind()))
-    next_report_s = 10
-    while not run.get_status().is_final and time.monotonic() - start_time < TIMEOUT_S:
-        time.sleep(0.2)
-        if time.monotonic() - start_time > next_report_s:
-            info = run.get_info()
-            print(f"after {next_report_s} s: {info.committed_count} of {info.task_count} tasks")
-            next_report_s += 10
-    print(f"duration_s={time.monotonic() - start_time:.1f}")
-    outcome = run.result() if run.get_status().is_final else f"running after {TIMEOUT_S} s"
-exit_with_verdict(DAY_COUNT * TILE_COUNT, outcome)
+    assert run.result(RUN_TIMEOUT_S) == DAY_COUNT * TILE_COUNT
+    exit_with_concurrency_verdict(run, "load_tile", DAY_COUNT * TILE_COUNT)

@@ -8,11 +8,11 @@ counts them. The tiles then wait for the frontier. 0.4.0 passes.
 
 import time
 
-from _support import IS_CONTROL, exit_with_verdict, start_cluster
+from _serial_tasks import RUN_TIMEOUT_S, exit_with_concurrency_verdict
+from _support import IS_CONTROL, start_cluster
 
 import caravel
 
-TIMEOUT_S = 45
 TILE_COUNT, RECORD_COUNT = 250, 8
 RECORD_SIZE = 100 if IS_CONTROL else 60_000
 
@@ -41,14 +41,6 @@ for index in range(TILE_COUNT):
     total = add_tile.bind(total, load_tile.bind(index), records)
 
 with start_cluster(slots=8, memory_limit=32 * 2**20) as cluster, cluster.connect() as client:
-    start_time = time.monotonic()
     run = client.submit(total)
-    next_report_s = 10
-    while not run.get_status().is_final and time.monotonic() - start_time < TIMEOUT_S:
-        time.sleep(0.2)
-        if time.monotonic() - start_time > next_report_s:
-            print(f"after {next_report_s} s: committed_count={run.get_info().committed_count}")
-            next_report_s += 10
-    print(f"duration_s={time.monotonic() - start_time:.1f}")
-    outcome = run.result() if run.get_status().is_final else f"running after {TIMEOUT_S} s"
-exit_with_verdict(TILE_COUNT, outcome)
+    assert run.result(RUN_TIMEOUT_S) == TILE_COUNT
+    exit_with_concurrency_verdict(run, "load_tile", TILE_COUNT)
