@@ -428,10 +428,11 @@ def test_reused_task_is_restored_with_its_seed_and_no_new_task_has_it(client, is
         expected = values
 
 
-def test_nothing_is_reused_from_a_release_that_computed_other_values(client, monkeypatch):
+@pytest.mark.parametrize("version", [0, 1], ids=["0.4.0", "0.5.0"])
+def test_nothing_is_reused_from_a_release_that_computed_other_values(client, monkeypatch, version):
     node = caravel.task(abs).bind(-1)
     with monkeypatch.context() as patch:
-        patch.setattr("caravel.graph.environments.SEMANTICS_VERSION", 0)
+        patch.setattr("caravel.graph.environments.SEMANTICS_VERSION", version)
         (run := client.submit(node)).wait()
     (summary,) = client.submit(node, reuse=run).explain_reuse()
     assert (summary.reused_count, [item.kind for item in summary.reasons]) == (0, ["release"])

@@ -111,10 +111,7 @@ class _RunComparison:
 
     def iterate_differences(self, old_calls: list[_Call], new_calls: list[_Call]) -> Iterator[str]:
         environment_id = old_calls[0].code_key[1]
-        spec = decode_environment(self._blobs[environment_id]) if environment_id else None
-        if not (
-            spec and spec.refuses_unsafe_copies and self._hasher.load_environment(environment_id)
-        ):
+        if self._hasher.load_environment(environment_id) is None:
             return  # The key is of 0.5.0 or earlier, and stays bound to the fingerprint alone.
         code_keys = collections.defaultdict[str, list[CodeKey]](list)
         for call in reversed(old_calls):

@@ -184,8 +184,6 @@ class CallHasher:
             preloaded_modules=(),
             search_paths=[],
             computes_call_keys=False,
-            refuses_unsafe_copies=False,
-            output_format_version=0,
         )
 
     def _normalize_setup(self, setup: StoredSetup) -> StoredSetup:

@@ -13,7 +13,7 @@ from caravel.serialization.context.record import ClientContext
 
 ENVIRONMENT_VERSION = 3
 # Raised by a release that corrects what tasks compute. `reuse` takes no output of another version.
-SEMANTICS_VERSION = 1
+SEMANTICS_VERSION = 2
 # The format version, then the bytecode version.
 _HEADER = bytes([ENVIRONMENT_VERSION]) + importlib.util.MAGIC_NUMBER
 
