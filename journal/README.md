@@ -177,6 +177,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [sharing-check](sharing-check.md): Pins, remainders and planned recovery under faults, and a review of changed tests.
 - [combined-features-check](combined-features-check.md): Second attempts, suspension, quotas, schedules, keys and segments together under faults.
 - [feature-check](feature-check.md): Stripes, items, allowed failures, pools, packages and buckets under faults.
+- [release-check-0.6](release-check-0.6.md): Installation, the programs of 0.5.0, and the upgrades to 0.6.0.
 - [release-check-0.4](release-check-0.4.md): The promises of 0.4.0 under faults.
 - [release-check-0.3](release-check-0.3.md): The promises of 0.3.0 under faults.
 - [replacement-check](replacement-check.md): Replacements and recovery.

@@ -1,0 +1,1 @@
+# Check of the release 0.6.0
