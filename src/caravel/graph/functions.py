@@ -118,12 +118,14 @@ class FunctionTable:
         """A generator is shared if it is in several of the items that tasks take."""
         graph = self._graph
         captures = {self.bindings[graph.task_indices[x]].capture for x in graph.selecting_nodes}
-        items = {id(container): nodes.copy() for container, nodes in graph.item_nodes.items()}
+        items = {id(container): nodes for container, nodes in graph.item_nodes.items()}
+        other_items: dict[int, list[Node[Any]]] = {}
         for node, binding in zip(graph.nodes, self.bindings, strict=True):
             if node.task.function is operator.getitem and len(node.arguments) == 2:
                 captures.add(binding.capture)
                 if node.key_id is None or not graph.item_nodes:
-                    items.setdefault(id(node.arguments[0]), []).append(node)
+                    other_items.setdefault(id(node.arguments[0]), []).append(node)
+        items |= {key: items.get(key, []) + nodes for key, nodes in other_items.items()}
         rows: dict[Hashable, list[ItemKey]] = {}  # The outputs of an exchange have equal keys.
         for nodes in items.values():
             key_ids = tuple(map(operator.attrgetter("key_id"), nodes))

@@ -8,7 +8,7 @@ from typing import Any
 
 from caravel.graph.item_edges import ItemEdges
 from caravel.graph.nodes import NODE_TYPES, Node
-from caravel.graph.task_order import MIN_DEPTH_DIFFERENCE, sort_deepest_first
+from caravel.graph.task_order import MIN_DEPTH_DIFFERENCE, is_unbalanced, sort_deepest_first
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import (
     MAX_EXPANDED_EDGE_COUNT,
@@ -67,22 +67,38 @@ class OrderedGraph:
         # By container, its `node[key]` with literal keys, also those that are no tasks.
         self.item_nodes: dict[Node[Any], list[Node[Any]]] = {}
         self.selecting_nodes: list[Node[Any]] = []  # They take items for which no task exists.
+        # By the index of a reader in an exchange, its items. They would precede it in the lists,
+        # but have no entries, and its row has their containers. See journal/item-edges.md.
+        self._implicit_items: dict[int, list[Node[Any]]] = {}
+        self._implicit_nodes: set[Node[Any]] = set()
+        self._exchange_row: list[int] = []  # Consecutive readers of an exchange share one list.
         self._get_single_row = functools.cache(lambda index: [index])
         self._defers_items = has_item_edges  # Most items need no arguments of their own.
         self.add_ancestors(output_nodes)
         self._defers_items = False
-        has_items = Node.was_indexed and any(node.key_id is not None for node in self.nodes)
+        self._implicit_nodes.clear()
+        has_items = bool(self._implicit_items) or (
+            Node.was_indexed and any(node.key_id is not None for node in self.nodes)
+        )
         if not has_items:
             self._check_size()
         if self._is_deep:
-            output_indices = [self.task_indices[node] for node in output_nodes]
-            skipped = {self.task_indices[node] for node in self._placeholders}
-            rows = [[item for item in row if item not in skipped] for row in self.input_indices]
-            if old_indices := sort_deepest_first(rows, output_indices):
-                self._reorder_tasks([*sorted(skipped), *old_indices])
+            self._sort_tasks(output_nodes)
         if has_items and has_item_edges:
             self._replace_item_tasks(output_nodes)
             self._check_size()
+
+    def _sort_tasks(self, output_nodes: Collection[Node[Any]]) -> None:
+        if self._implicit_items:
+            if not (self._placeholders or is_unbalanced(self.input_indices, self._implicit_items)):
+                return
+            self._expand_implicit_items()
+        output_indices = [self.task_indices[node] for node in output_nodes]
+        rows = self.input_indices
+        if skipped := {self.task_indices[node] for node in self._placeholders}:
+            rows = [[item for item in row if item not in skipped] for row in rows]
+        if old_indices := sort_deepest_first(rows, output_indices):
+            self._reorder_tasks([*sorted(skipped), *old_indices])
 
     def _check_size(self) -> None:
         check_task_count(len(self.nodes))
@@ -91,7 +107,11 @@ class OrderedGraph:
 
     def _replace_item_tasks(self, output_nodes: Collection[Node[Any]]) -> None:
         output_indices = {self.task_indices[node] for node in output_nodes}
-        edges = ItemEdges(self.nodes, self.input_indices, output_indices)
+        edges = ItemEdges(self.nodes, self.input_indices, output_indices, self._implicit_items)
+        if edges.keeps_implicit_items():
+            self._expand_implicit_items()
+            self._replace_item_tasks(output_nodes)
+            return
         input_indices, arguments, literal_indices = [], [], []
         for index in edges.kept_indices:
             data, literals = self.arguments[index], self.literal_indices[index]
@@ -104,12 +124,12 @@ class OrderedGraph:
             literal_indices.append(literals)
         self.item_readers, self.item_nodes = edges.describe_readers(), edges.group_item_nodes()
         self.selecting_nodes = edges.list_selecting_nodes()
-        if len(edges.kept_indices) < len(self.nodes):
+        if len(edges.kept_indices) < len(self.nodes) or self._implicit_items:
             self.seed_positions = edges.list_seed_positions()
         self.nodes = list(map(self.nodes.__getitem__, edges.kept_indices))
         self.task_indices = {node: index for index, node in enumerate(self.nodes)}
         self.input_indices, self.arguments = input_indices, arguments
-        self.literal_indices = literal_indices
+        self.literal_indices, self._implicit_items = literal_indices, {}
 
     def _encode_call(self, node: Node[Any]) -> _EncodedCall:
         try:
@@ -131,16 +151,22 @@ class OrderedGraph:
         task_indices, nodes, references = self.task_indices, self.nodes, self._references
         # A frame has a node, its call, and the unvisited inputs of the node below it.
         stack: list[tuple[Node[Any], _EncodedCall, Iterator[Node[Any]]]] = []
-        pending_nodes, is_counted = iter(output_nodes), False
+        pending_nodes, is_counted, implicit_nodes = iter(output_nodes), False, self._implicit_nodes
         while (node := next(pending_nodes, None)) is not None or stack:
+            row = None
             if node is None:
                 node, call, pending_nodes = stack.pop()
             elif node in task_indices:
                 if task_indices[node] == _IN_PROGRESS:
                     raise _build_cycle_error([frame[0] for frame in stack], node)
                 continue
+            elif implicit_nodes and node in implicit_nodes:  # It has a second use.
+                self._expand_implicit_items()
+                continue
             else:
-                if len(task_indices) >= _MIN_COUNTED_NODE_COUNT and not is_counted:
+                if not is_counted and (
+                    len(task_indices) + len(implicit_nodes) >= _MIN_COUNTED_NODE_COUNT
+                ):
                     _check_ancestor_count(output_nodes)
                     is_counted = True
                 if node.container is not None and self._defers_items:
@@ -155,11 +181,13 @@ class OrderedGraph:
                     if len(stack) == MIN_DEPTH_DIFFERENCE:
                         self._is_deep |= not self._placeholders.issuperset(call[1])
                     # Otherwise the frame of an item would show that the graph is deep.
-                    may_skip = (
-                        len(call[1]) > MAX_NARROW_DEGREE and len(stack) + 1 != MIN_DEPTH_DIFFERENCE
+                    may_skip = len(call[1]) > MAX_NARROW_DEGREE and (
+                        self._is_deep or len(stack) + 1 != MIN_DEPTH_DIFFERENCE
                     )
-                    pending_nodes = iter(() if may_skip and self._add_items(call[1]) else call[1])
-                    continue
+                    if not (may_skip and (row := self._add_implicit_items(call[1]))):
+                        pending_nodes = iter(call[1])
+                        continue
+                    stack.pop()
             arguments, input_nodes, literal_indices = call
             task_indices[node] = len(nodes)
             nodes.append(node)
@@ -167,27 +195,52 @@ class OrderedGraph:
                 self.seed_positions.append(self.seed_positions[-1] + 1)
             self.arguments.append(arguments)
             self.input_indices.append(
-                list(map(task_indices.__getitem__, input_nodes)) if input_nodes else []
+                row or (list(map(task_indices.__getitem__, input_nodes)) if input_nodes else [])
             )
             self.literal_indices.append(tuple(literal_indices) if literal_indices else ())
 
-    def _add_items(self, nodes: Collection[Node[Any]]) -> bool:
-        """Add all of `nodes` at once if they are new items of known tasks, as in an exchange."""
+    def _add_implicit_items(self, nodes: Collection[Node[Any]]) -> list[int] | None:
+        """Return the containers' indices if all `nodes` are new items of known tasks."""
         if not self._defers_items or _get_container(next(iter(nodes))) is None:
-            return False
-        indices: list[Any] = list(map(self.task_indices.get, map(_get_container, nodes)))
-        if (
-            None in indices
-            or _IN_PROGRESS in indices
-            or any(map(self.task_indices.__contains__, nodes))
+            return None
+        row: list[Any] = list(map(self.task_indices.get, map(_get_container, nodes)))
+        if row != self._exchange_row:
+            if None in row or _IN_PROGRESS in row:
+                return None
+            self._exchange_row = row
+        if not (
+            self._implicit_nodes.isdisjoint(nodes) and self.task_indices.keys().isdisjoint(nodes)
         ):
-            return False
-        self.task_indices.update(zip(nodes, itertools.count(len(self.nodes))))
-        self.nodes += nodes
-        self.arguments += [b""] * len(nodes)
-        self.input_indices += map(self._get_single_row, indices)
-        self.literal_indices += [()] * len(nodes)
-        return True
+            return None
+        self._implicit_nodes.update(nodes)
+        self._implicit_items[len(self.nodes)] = list(nodes)
+        return self._exchange_row
+
+    def _expand_implicit_items(self) -> None:
+        """Give each implicit item its entries, which moves the tasks from the first reader on."""
+        start, new_indices = min(self._implicit_items), dict[int, int]()
+        columns: list[list[Any]] = [
+            self.nodes,
+            self.arguments,
+            self.input_indices,
+            self.literal_indices,
+        ]
+        entries = zip(*[column[start:] for column in columns], strict=True)
+        for column in columns:
+            del column[start:]
+        for old_index, (node, arguments, old_row, literal_indices) in enumerate(entries, start):
+            row: list[Any] = list(map(new_indices.get, old_row, old_row))
+            if items := self._implicit_items.pop(old_index, None):
+                self.input_indices += map(self._get_single_row, row)
+                row = list(range(len(self.nodes), len(self.nodes) + len(items)))
+                self.task_indices.update(zip(items, row, strict=True))
+                self.nodes += items
+                self.arguments += [b""] * len(items)
+                self.literal_indices += [()] * len(items)
+            new_indices[old_index] = self.task_indices[node] = len(self.nodes)
+            for column, value in zip(columns, (node, arguments, row, literal_indices), strict=True):
+                column.append(value)
+        self._implicit_nodes.clear()
 
 
 def _check_ancestor_count(output_nodes: Collection[Node[Any]]) -> None:
@@ -199,10 +252,11 @@ def _check_ancestor_count(output_nodes: Collection[Node[Any]]) -> None:
     pending_values: list[Any] = list(output_nodes)
     while pending_values and len(visited_nodes) <= MAX_TASK_COUNT:
         if type(value := pending_values.pop()) is list:
-            if None in (containers := set(map(_find_container, value))):
+            names, defaults = itertools.repeat("container"), itertools.repeat(None)
+            if None in (containers := set(map(getattr, value, names, defaults))):
                 pending_values += value
             else:
-                pending_values += containers
+                pending_values += containers - visited_nodes
                 item_count += len(value)
                 check_limit("expanded_edge_count", item_count, MAX_EXPANDED_EDGE_COUNT)
         elif type(value) in NODE_TYPES and value not in visited_nodes:
@@ -214,10 +268,6 @@ def _check_ancestor_count(output_nodes: Collection[Node[Any]]) -> None:
             f"the graph's task_count exceeds max_task_count={MAX_TASK_COUNT}; split it into "
             "several runs"
         )
-
-
-def _find_container(value: object) -> Node[Any] | None:
-    return getattr(value, "container", None)
 
 
 def check_task_count(task_count: int) -> None:

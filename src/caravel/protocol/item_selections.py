@@ -6,6 +6,7 @@ its items. The selections precede the arguments, so they are part of every copy 
 
 import itertools
 import operator
+import struct
 import zlib
 from array import array
 from collections.abc import Sequence
@@ -57,7 +58,7 @@ def has_selections(arguments: bytes) -> bool:
 def encode_arguments(
     selections: Selections, keys: bytes, seed_offsets: Sequence[int], arguments: bytes
 ) -> bytes:
-    columns = _pack_integers(list(itertools.chain(*selections)))
+    columns = _pack_integers([*selections.input_positions, *selections.modes, *selections.key_ids])
     record = SelectingArguments(columns, keys, _pack_integers(seed_offsets), arguments)
     return SELECTION_PREFIX + _encode(record)
 
@@ -89,8 +90,8 @@ def read_selections(arguments: bytes, input_count: int) -> Selections | None:
 
 def _pack_integers(values: Sequence[int]) -> bytes:
     """The differences within an exchange repeat, so its selections take almost no space."""
-    differences = array("q", map(operator.sub, values, itertools.chain([0], values)))
-    return zlib.compress(differences, 1, -zlib.MAX_WBITS)
+    differences = map(operator.sub, values, itertools.chain([0], values))
+    return zlib.compress(struct.pack(f"{len(values)}q", *differences), 1, -zlib.MAX_WBITS)
 
 
 def unpack_integers(data: bytes) -> list[int]:

@@ -19,9 +19,16 @@ class GroupPacker:
         self._depths = depths
         self._cursors: dict[int, int] = {}  # By broadcast: its earlier readers are packed.
         self._broadcasts: dict[int, set[int]] = {}  # By root.
+        last_readers: Sequence[int] = ()  # The inputs of an exchange have equal readers.
+        narrow_readers: list[int] = []
         for index, readers in enumerate(successor_indices):
-            for reader in readers if len(readers) > MAX_NARROW_DEGREE else ():
-                if len(input_indices[reader]) <= MAX_NARROW_DEGREE:
+            if len(readers) > MAX_NARROW_DEGREE:
+                if readers != last_readers:
+                    last_readers = readers
+                    narrow_readers = [
+                        x for x in readers if len(input_indices[x]) <= MAX_NARROW_DEGREE
+                    ]
+                for reader in narrow_readers:
                     self._broadcasts.setdefault(groups.find_root(reader), set()).add(index)
         self._start_depths: dict[int, int] = {}  # By the root of each narrow, unpacked group.
 

@@ -163,8 +163,10 @@ class ArgumentEncoder:
 
 def _list_positions(items: list[Dependency], input_positions: dict[Dependency, int]) -> list[int]:
     if not input_positions:
-        input_positions.update(zip(dict.fromkeys(items), itertools.count()))
-        return list(map(input_positions.__getitem__, items))
+        input_positions.update(zip(items, itertools.count()))
+        if len(input_positions) == len(items):
+            return list(input_positions.values())
+        input_positions.clear()
     return [input_positions.setdefault(item, len(input_positions)) for item in items]
 
 
