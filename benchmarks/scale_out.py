@@ -13,6 +13,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from benchmarks.engines.caravel_clusters import REPLICA_COUNT
 from benchmarks.fleet.coordinator import ROLES, Coordinator
 from benchmarks.fleet.machine import run_machine
 from benchmarks.harness.mix_report import print_figures, summarize_continent
@@ -69,6 +70,8 @@ def coordinate_measurement(options: argparse.Namespace, directory: Path) -> None
     figures = compute_table_figures(measurement)
     print(format_table({options.mix: figures}))
     print_figures(summarize_continent(measurement.outcomes, measurement.slot_count))
+    if measurement.counters:  # An election raises the term of each replica of its shard.
+        print_figures({"election_count": measurement.counters.get("term", 0) / REPLICA_COUNT})
     sys.exit("wrong result" in figures["errors"])
 
 

@@ -118,18 +118,25 @@ def summarize_continent(outcomes: list[RunOutcome], slot_count: int) -> dict[str
         return {}
     bound_s = outcome.compute_lower_bound_s(round(slot_count * (1 - SMALL_RUN_SLOT_FRACTION)))
     saved_duration_s = outcome.details.get("saved_duration_s", math.inf)
-    other_slowdowns = (
-        item.latency_s / item.compute_lower_bound_s(slot_count)
-        for item in outcomes
-        if item is not outcome
-    )
+    end_s = outcome.arrival_s + outcome.latency_s
+    saved_at_s = end_s - saved_duration_s if saved_duration_s < math.inf else outcome.arrival_s
+
+    def summarize_other_runs(start_s: float, stop_s: float) -> dict[str, float]:
+        return summarize_samples(
+            item.latency_s / item.compute_lower_bound_s(slot_count)
+            for item in outcomes
+            if item is not outcome and start_s <= item.arrival_s < stop_s
+        )
+
     return {
         "continent": {
             "task_count": outcome.task_count,
             "latency_s": round(outcome.latency_s, 1),
             "slowdown": round(outcome.latency_s / bound_s, 2),
             "slowdown_after_submission": round(saved_duration_s / bound_s, 2),
-            "other_runs_slowdown": summarize_samples(other_slowdowns),
+            "other_runs_slowdown": summarize_other_runs(0.0, math.inf),
+            # Only these arrived while it used the cluster.
+            "concurrent_runs_slowdown": summarize_other_runs(saved_at_s, end_s),
         }
     }
 
