@@ -42,7 +42,7 @@ def parse_options() -> argparse.Namespace:
         help="to the coordinator's, as root; without NTP, the parts of a path are otherwise skewed",
     )
     parser.add_argument("--link-mb-per-s", type=float, help="default: measure every link, for 2 s")
-    parser.add_argument("--workers-per-machine", type=int, default=1)
+    parser.add_argument("--workers-per-machine", type=float, default=1, help="the mean count")
     parser.add_argument("--slots", type=int, default=8, help="per worker")
     parser.add_argument("--memory-limit", help="per worker, as for `caravel worker`")
     parser.add_argument("--shards", type=int, help="default: one per store machine")

@@ -70,7 +70,7 @@ class Coordinator:
         self._log_step(f"joined {dict(role_counts)}")
         if role_counts["store"] < REPLICA_COUNT or role_counts.keys() != set(ROLES):
             sys.exit(f"a measurement needs {REPLICA_COUNT} store machines, a worker and a client")
-        options.workers = role_counts["worker"] * options.workers_per_machine
+        options.workers = round(role_counts["worker"] * options.workers_per_machine)
         options.shards = options.shards or role_counts["store"]
         probes_s = [self._machines[connection].probe_s for connection in self._select("worker")]
         options.reference_probe_s = float(np.quantile(probes_s, REFERENCE_PROBE_QUANTILE))

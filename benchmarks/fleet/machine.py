@@ -168,11 +168,12 @@ def run_nodes(
 
 
 def list_worker_arguments(options: argparse.Namespace, assignment: Assignment) -> list[str]:
+    worker_count = len(range(assignment.role_index, assignment.worker_count, assignment.role_count))
     arguments = [
         "worker",
         f"--name=worker-{assignment.role_index}",
         f"--host={options.host}",
-        f"--count={options.workers_per_machine}",
+        f"--count={worker_count}",
         f"--slots={options.slots}",
     ]
     return arguments + [f"--memory-limit={options.memory_limit}"] * bool(options.memory_limit)
