@@ -14,6 +14,7 @@ from dask.utils import key_split
 from caravel.graph.compiler import CompiledGraph, compile_outputs
 from caravel.graph.dask_adapter.annotations import AnnotatedGraph, convert_annotations
 from caravel.graph.dask_adapter.barriers import add_marker_barriers, has_other_user_calls
+from caravel.graph.dask_adapter.branches import find_branches
 from caravel.graph.dask_adapter.client_steps import ClientSteps, extract_client_steps
 from caravel.graph.dask_adapter.concatenation import extract_concatenations
 from caravel.graph.dask_adapter.directories import create_markers, remove_markers
@@ -190,7 +191,7 @@ class _Chain:
 
 
 class _GraphConverter:
-    """Resolves aliases, turns data nodes into literals and fuses linear chains."""
+    """Resolves aliases, turns data nodes into literals and fuses chains and cheap branches."""
 
     def __init__(
         self,
@@ -232,9 +233,22 @@ class _GraphConverter:
         self._reader_counts = collections.Counter(
             itertools.chain(self._list_task_keys(output_keys), *input_keys.values())
         )
+        fixed_keys = reads.monitored_keys | reads.checkpoint_keys
+
+        def can_fuse(keys: list[Hashable]) -> bool:
+            first_options, *other_options = (options_by_key.get(key, {}) for key in keys)
+            return fixed_keys.isdisjoint(keys) and all(x == first_options for x in other_options)
+
+        inner_keys: dict[Hashable, list[Hashable]] = {}  # By the task that joins those branches.
+        branches = find_branches(graph, input_keys, self._reader_counts, can_fuse)
+        for source_key, (*keys, join_key) in branches.items():
+            inner_keys[join_key], input_keys[join_key] = keys, [source_key]
+            self._reader_counts[source_key] = 1
+            for key in keys:
+                del input_keys[key]
         for key, task_input_keys in input_keys.items():
             if not self._add_selection(key, task_input_keys):
-                self._add_task(key, task_input_keys)
+                self._add_task(key, task_input_keys, inner_keys.get(key, ()))
 
     def build_output(self, key: Hashable) -> Node[Any]:
         key = self._source_keys[key]
@@ -297,7 +311,9 @@ class _GraphConverter:
             self._writing_keys.add(key)
         return True
 
-    def _add_task(self, key: Hashable, input_keys: list[Hashable]) -> None:
+    def _add_task(
+        self, key: Hashable, input_keys: list[Hashable], inner_keys: Sequence[Hashable]
+    ) -> None:
         is_only_reader = len(input_keys) == 1 and self._reader_counts[input_keys[0]] == 1
         get_options = self._options_by_key.get
         if (
@@ -325,13 +341,13 @@ class _GraphConverter:
                 StepBuilder(input_keys, self._side_effects),
             )
             inputs = {item: Register(~index) for index, item in enumerate(input_keys)}
-        scope = {}
-        for dependency in self._graph[key].dependencies:
-            source_key = self._source_keys[dependency]
-            source = self._graph[source_key]
-            scope[dependency] = source.value if isinstance(source, DataNode) else inputs[source_key]
         check_count = self._side_effects.markers.check_count
-        chain.result = chain.builder.add_expression(self._graph[key], scope)
+        for step_key in *inner_keys, key:
+            entry, scope = self._graph[step_key], {}
+            for item in entry.dependencies:
+                source = self._graph[source_key := self._source_keys[item]]
+                scope[item] = source.value if isinstance(source, DataNode) else inputs[source_key]
+            chain.result = inputs[step_key] = chain.builder.add_expression(entry, scope)
         has_check = self._side_effects.markers.check_count > check_count
         if has_check or not self._writing_keys.isdisjoint(input_keys):
             self._writing_keys.add(key)
