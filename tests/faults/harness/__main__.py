@@ -8,6 +8,7 @@ import threading
 from pathlib import Path
 
 from caravel.cluster.resources import resolve_worker_resources
+from tests.faults.harness.automated_campaign import run_automated_campaign
 from tests.faults.harness.campaign import CampaignSettings, run_campaign
 from tests.faults.harness.checker import check_history
 from tests.faults.harness.cluster import DEFAULT_MEMORY_LIMIT, FaultCluster
@@ -75,6 +76,11 @@ def parse_arguments():
         "--combined",
         action="store_true",
         help="second attempts, suspensions, quotas, schedules and keys, with an added shard",
+    )
+    campaign.add_argument(
+        "--automated",
+        action="store_true",
+        help="requests over HTTP, on up to --workers autoscaled workers and a pool with GPUs",
     )
     campaign.add_argument("--earlier-python", help="with --combined: its release stores keys first")
     campaign.add_argument("--bucket", action="store_true", help="with --features; needs SeaweedFS")
@@ -173,6 +179,10 @@ def run_campaign_command(arguments):
         options["earlier_python"] = arguments.earlier_python
         return print_report(
             run_combined_campaign(Path(directory), settings, load_settings, patches, **options)
+        )
+    if arguments.automated:
+        return print_report(
+            run_automated_campaign(Path(directory), settings, load_settings, patches, **options)
         )
     if arguments.features:
         # Imported here because the other commands need neither Dask nor pytest.

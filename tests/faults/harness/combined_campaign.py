@@ -14,6 +14,7 @@ from tests.faults.harness.campaign import check_cluster, inject_faults
 from tests.faults.harness.cluster import FaultCluster
 from tests.faults.harness.combined_load import (
     GRAPH_PIPELINE_NAME,
+    UNSUSPENDED_TASK_NAME,
     CombinedLoad,
     build_described_graph,
     get_user,
@@ -104,6 +105,8 @@ def _check_attempts(cluster, runs, report):
                 report.counts["suspended tasks"] += bool(task.suspended_s)
                 if task.second_attempt_count > 3 * bool(task.speculative):
                     report.add_violation("second attempt", f"{run_id=} has {task=}")
+                if task.suspended_s and task.name == UNSUSPENDED_TASK_NAME:
+                    report.add_violation("suspension", f"{run_id=} has {task=}")
 
 
 def _check_slots(cluster, report, has_faults):

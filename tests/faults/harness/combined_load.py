@@ -12,6 +12,8 @@ from tests.faults.harness.stalls import add_stalls
 
 GRAPH_PIPELINE_NAME = "graph"
 USERS = "ada", "bob", "eve"
+UNSUSPENDED_TASK_NAME = "compute_without_suspension"
+_UNSUSPENDED_OPTIONS = {"preemptible": False, "name": UNSUSPENDED_TASK_NAME}
 _LONG_DURATION_S = 3.0
 
 
@@ -31,10 +33,15 @@ class CombinedClient(RecordingClient):
             task.options = {"speculative": False} if number % 5 == 4 else {}
             if task.function == "compute_deterministic":
                 task.function = "compute_in_slot"
+            if task.options and task.function == "compute_in_slot":
+                task.options |= _UNSUSPENDED_OPTIONS
             if is_long and number < 12:
                 task.duration_s = _LONG_DURATION_S
         if options["speculative"]:
             add_stalls(graph)
+        if graph.tasks[-1].function == "stall_and_write":
+            # The run's end would otherwise kill a losing attempt before it can write its file.
+            graph.tasks[-1].duration_s = _LONG_DURATION_S + 1
         for task in graph.tasks:
             if task.function == "stall_and_write":
                 task.options = {}

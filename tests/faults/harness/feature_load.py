@@ -45,10 +45,12 @@ class FeatureLoad(PipelineLoad):
         if kind == "dask":
             return DaskPipeline([], [], is_shuffle=generator.random() < 0.5)
         generate = _generate_exchange if kind == "exchange" else generate_pipeline
-        pipeline = _add_features(generate(generator, scale), generator)
+        return _add_features(generate(generator, scale), generator)
+
+    def _complete_run(self, client, generator, pipeline, method, sources):
         if pipeline.list_requirements():
             self._publish_release()
-        return pipeline
+        return super()._complete_run(client, generator, pipeline, method, sources)
 
     def _publish_release(self):
         """The unfinished runs and their retries must keep the version of their lock."""

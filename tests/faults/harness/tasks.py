@@ -19,10 +19,19 @@ def compute_nondeterministic(*arguments):
 
 def compute_in_slot(directory, key, *arguments):
     """Record when the function held its slot. A killed execution records nothing."""
+    return _record_interval("slot-intervals", key, directory, key, *arguments)
+
+
+def compute_on_device(*arguments):
+    """Record when the function held its GPU."""
+    return _record_interval("device-intervals", os.environ["CUDA_VISIBLE_DEVICES"], *arguments)
+
+
+def _record_interval(file_name, label, directory, *arguments):
     start = time.monotonic()
-    output = compute_deterministic(directory, key, *arguments)
-    with open(os.path.join(directory, "slot-intervals"), "a") as file:
-        print(key, start, time.monotonic(), file=file)
+    output = compute_deterministic(directory, *arguments)
+    with open(os.path.join(directory, file_name), "a") as file:
+        print(label, start, time.monotonic(), file=file)
     return output
 
 
