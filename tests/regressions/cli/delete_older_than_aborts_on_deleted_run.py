@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -25,7 +25,7 @@ def square(value):
 def submit_runs(client):
     with ThreadPoolExecutor(16) as pool:
         runs = list(pool.map(lambda value: client.submit(square.bind(value)), range(RUN_COUNT)))
-        list(pool.map(lambda run: run.result(120), runs))
+        list(pool.map(lambda run: run.result(HANG_TIMEOUT_S), runs))
     return runs
 
 
@@ -49,7 +49,7 @@ def main():
                 time.sleep(0.01)
             process = process or cluster.start_process("delete", "delete", "--older-than=1s")
             got = {
-                "exit_code": process.wait(120),
+                "exit_code": process.wait(HANG_TIMEOUT_S),
                 "remaining_run_count": len(admin.list_runs(None)),
             }
         print(cluster.read_output("delete").strip())

@@ -21,10 +21,12 @@ with Cluster() as cluster:
     cluster.run_command("user", "issue", "grace", "--admin", "--output", admin_file)
     with caravel.connect(cluster.cluster_file) as client:
         client.submit(caravel.task(time.sleep).bind(280))
-    wait_until(lambda: "1/2 slots" in cluster.run_command("nodes").stdout, 30, "a running task")
+    wait_until(
+        lambda: "1/2 slots" in cluster.run_command("nodes").stdout, description="a running task"
+    )
     cluster_file = None if IS_CONTROL else admin_file
     drain = cluster.start_process("drain", "drain", "worker", cluster_file=cluster_file)
-    wait_until(lambda: "draining" in cluster.run_command("nodes").stdout, 30, "the drain")
+    wait_until(lambda: "draining" in cluster.run_command("nodes").stdout, description="the drain")
     for _ in range(10):
         if drain.poll() is None:
             leader = cluster.wait_for_leader()

@@ -8,7 +8,7 @@ import pickle
 import sys
 
 from _pipeline import start_pipeline_cluster, submit_pipeline
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -40,7 +40,7 @@ def main():
         run_id = submit_pipeline(cluster, "build_graph")
         if IS_CONTROL:
             with caravel.connect(cluster.cluster_file) as client:
-                raster, masked = client.get_run(run_id).result(30)
+                raster, masked = client.get_run(run_id).result(HANG_TIMEOUT_S)
         else:
             cluster.run_command("result", run_id, "--output", "result.pickle")
             raster, masked = pickle.loads((cluster.root / "result.pickle").read_bytes())

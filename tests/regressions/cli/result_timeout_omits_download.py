@@ -11,6 +11,7 @@ import psutil
 from _pipeline import start_pipeline_cluster, submit_pipeline
 from _support import IS_CONTROL, report_outcome
 
+DOWNLOAD_TIMEOUT_S = 30  # With the bug, the command lasts at least this long on any machine.
 PIPELINE = """
 import caravel
 
@@ -38,7 +39,11 @@ def main():
         )
         duration_s = time.monotonic() - start_time
         print(f"exit_code={result.returncode} {result.stderr.strip()[:200]}")
-    return report_outcome("duration_s below 10", f"{duration_s=:.1f}", duration_s < 10)
+    return report_outcome(
+        f"duration_s below {DOWNLOAD_TIMEOUT_S}",
+        f"{duration_s=:.1f}",
+        duration_s < DOWNLOAD_TIMEOUT_S,
+    )
 
 
 if __name__ == "__main__":

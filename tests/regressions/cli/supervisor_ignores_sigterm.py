@@ -11,23 +11,20 @@ import sys
 import time
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import IS_CONTROL, poll_until, report_outcome, wait_until
 
 ROUND_COUNT = 7
-EXIT_TIMEOUT_S = 10
 
 
 def terminate_processes(cluster, names):
-    """Return the names of the processes that still run after `EXIT_TIMEOUT_S`."""
+    """Return the names of the processes that still run after `HANG_TIMEOUT_S`."""
     processes = [cluster.processes[name] for name in names]
     order = (signal.SIGCONT, signal.SIGTERM) if IS_CONTROL else (signal.SIGTERM, signal.SIGCONT)
     for signal_number in (signal.SIGSTOP, *order):
         for process in processes:
             process.send_signal(signal_number)
         time.sleep(0.5)
-    deadline = time.monotonic() + EXIT_TIMEOUT_S
-    while time.monotonic() < deadline and any(process.poll() is None for process in processes):
-        time.sleep(0.1)
+    poll_until(lambda: all(process.poll() is not None for process in processes))
     running_names = [
         name for name, process in zip(names, processes, strict=False) if process.poll() is None
     ]
@@ -45,7 +42,7 @@ def main():
             cluster.wait_until_healthy()
             worker_name = f"worker{round_index}"
             cluster.start_worker(worker_name)
-            wait_until(lambda: "ready" in cluster.read_output(worker_name), 30, worker_name)
+            wait_until(lambda: "ready" in cluster.read_output(worker_name), description=worker_name)
             running_names += terminate_processes(cluster, [worker_name])
             running_names += terminate_processes(cluster, list(cluster.processes))
             if running_names:

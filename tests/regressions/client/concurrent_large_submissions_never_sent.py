@@ -13,14 +13,13 @@ import os
 import signal
 
 from _nodes import get_leader, list_replicas
-from _support import IS_CONTROL, MIB, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict
 
 import caravel
 
 SUBMISSION_COUNT = 40 if IS_CONTROL else 80
 TILE_COUNT = 4400
 OUTAGE_S = 20
-TIMEOUT_S = 100
 
 
 @caravel.task
@@ -43,7 +42,8 @@ async def submit_scenes(cluster):
         for node in stopped_nodes:
             os.kill(node.pid, signal.SIGKILL)
         submissions = asyncio.gather(
-            *(client.submit(scene, timeout=TIMEOUT_S) for scene in scenes), return_exceptions=True
+            *(client.submit(scene, timeout=HANG_TIMEOUT_S) for scene in scenes),
+            return_exceptions=True,
         )
         await asyncio.sleep(OUTAGE_S)
         for node in stopped_nodes:

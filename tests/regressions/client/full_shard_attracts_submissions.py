@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from _support import IS_CONTROL, MIB, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, describe_call, report_outcome
 
 import caravel
 
@@ -37,10 +37,12 @@ def submit_runs(directory):
         if not IS_CONTROL:
             size = shutil.disk_usage(disk_directory).free - 15 * MIB
             (disk_directory / "filler").write_bytes(bytes(size))
-        node = caravel.task(time.sleep).bind(60)
+        node = caravel.task(time.sleep).bind(3600)
         outcomes = []
         for _ in range(RUN_COUNT):
-            outcomes.append(describe_call(lambda: client.submit(node, timeout=5)))
+            outcomes.append(describe_call(lambda: client.submit(node, timeout=HANG_TIMEOUT_S)))
+            if not outcomes[-1].startswith("result="):
+                break
             time.sleep(0.3)
     errors = [outcome for outcome in outcomes if not outcome.startswith("result=")]
     print(*errors[:1])

@@ -10,7 +10,13 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _support import IS_CONTROL, report_outcome, start_cluster_with_client, wait_until
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    report_outcome,
+    start_cluster_with_client,
+    wait_until,
+)
 
 import caravel
 
@@ -21,7 +27,7 @@ ATTEMPT_COUNT = 20 if IS_CONTROL else 100
 def print_and_wait(path):
     print("started", flush=True)
     path.touch()
-    time.sleep(60)
+    time.sleep(HANG_TIMEOUT_S)
 
 
 def main():
@@ -30,7 +36,10 @@ def main():
         start_cluster_with_client(workers=1) as (_, client, directory),
         ThreadPoolExecutor(9) as pool,
     ):
-        for attempt in range(ATTEMPT_COUNT):
+        for attempt in range(2 * ATTEMPT_COUNT):
+            # A cancellation omits the logs of a worker that does not answer within 1 s.
+            if attempt - attempt_counts[0] == ATTEMPT_COUNT:
+                break
             run = client.submit(print_and_wait.bind(path := directory / str(attempt)))
             wait_until(path.exists)
 
@@ -43,8 +52,7 @@ def main():
                 cancellation.result()
             delays_s = [random.uniform(0, 0.004) for _ in range(8)]
             attempt_counts[max(pool.map(count_lines, delays_s))] += 1
-    # A cancellation omits the logs of a worker that does not answer within 1 s.
-    is_correct = max(attempt_counts) == 1 and attempt_counts[0] <= ATTEMPT_COUNT // 20
+    is_correct = max(attempt_counts) == 1 and attempt_counts[1] == ATTEMPT_COUNT
     return report_outcome("line_count=1", f"attempts by line_count: {attempt_counts}", is_correct)
 
 

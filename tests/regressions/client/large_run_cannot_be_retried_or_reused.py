@@ -5,10 +5,17 @@ The run has 120,000 tasks, half of the limit, and each returns 450 bytes. Its la
 With `--control` each task returns 50 bytes. There is no fault.
 """
 
+import functools
 import hashlib
 import sys
 
-from _support import IS_CONTROL, report_outcome, start_cluster_with_client
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    report_outcome,
+    start_cluster_with_client,
+    wait_for_run,
+)
 
 import caravel
 
@@ -29,7 +36,8 @@ def publish_total(counts, path):
 
 def describe_outcome(create_run):
     try:
-        return create_run().result(240)
+        wait_for_run(run := create_run(timeout=HANG_TIMEOUT_S))
+        return run.result(HANG_TIMEOUT_S)
     except caravel.CaravelError as error:
         return f"{type(error).__name__}: {error}"
 
@@ -41,12 +49,12 @@ def main():
             [summaries[start : start + 1000] for start in range(0, TASK_COUNT, 1000)]
         )
         total = publish_total.bind(counts, directory / "credentials")
-        run = client.submit(total)
-        assert run.wait(300) == "failed"
+        run = client.submit(total, timeout=HANG_TIMEOUT_S)
+        assert wait_for_run(run) == "failed"
         (directory / "credentials").touch()
         outcomes = {
             "retry": describe_outcome(run.retry),
-            "reuse": describe_outcome(lambda: client.submit(total, reuse=run)),
+            "reuse": describe_outcome(functools.partial(client.submit, total, reuse=run)),
         }
     return report_outcome(dict.fromkeys(outcomes, TASK_COUNT), outcomes)
 

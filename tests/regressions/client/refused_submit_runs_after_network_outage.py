@@ -12,13 +12,13 @@ import threading
 import time
 
 from _namespaces import allow_packets, drop_client_packets, enter_network_namespace
-from _support import IS_CONTROL, report_outcome, start_cluster_with_client
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, start_cluster_with_client
 
 import caravel
 
 OUTAGE_DURATION_S = 3 if IS_CONTROL else 12
-SUBMIT_TIMEOUT_S = 19
-OBSERVATION_DURATION_S = 45
+SUBMIT_TIMEOUT_S = 35
+OBSERVATION_DURATION_S = 29  # TCP retransmits about 52 s after the start of the outage.
 BACKLOG_RUN_COUNT = 10
 BACKLOG_TASK_COUNT = 50_000  # Of each run. One user may hold 500,000 tasks of a shard.
 
@@ -32,7 +32,10 @@ def main():
     enter_network_namespace()
     with start_cluster_with_client(workers=1, shards=1) as (_, client, directory):
         backlog = caravel.task(sum).bind(caravel.task(abs).map(range(BACKLOG_TASK_COUNT - 1)))
-        backlog_runs = [client.submit(backlog, pool="offline") for _ in range(BACKLOG_RUN_COUNT)]
+        backlog_runs = [
+            client.submit(backlog, pool="offline", timeout=HANG_TIMEOUT_S)
+            for _ in range(BACKLOG_RUN_COUNT)
+        ]
         node = publish_map.bind(directory / "map")
         drop_client_packets()
         threading.Timer(OUTAGE_DURATION_S, allow_packets, ["new_connections"]).start()

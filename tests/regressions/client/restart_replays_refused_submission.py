@@ -15,7 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from _support import IS_CONTROL, MIB, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, describe_call, report_outcome
 
 import caravel
 
@@ -38,10 +38,10 @@ def open_cluster(directory):
 
 def submit_old_runs(client, models):
     runs = [client.submit(measure_model.bind(model)) for model in models]
-    assert all(run.result(60) for run in runs)
+    assert all(run.result(HANG_TIMEOUT_S) for run in runs)
     for _ in range(6):  # Over 16 MiB of log, so that each replica takes a snapshot.
         filler_run = client.submit(caravel.task(os.urandom).map([4000] * 1000))
-        filler_run.wait(120)
+        filler_run.wait(HANG_TIMEOUT_S)
         filler_run.delete()
     return [run.id for run in runs]
 
@@ -52,7 +52,7 @@ def replace_runs(client, old_ids, models):
         node = measure_model.bind(model)
         client.get_run(old_id).delete()
         run = client.submit(node, idempotency_key=f"job-{index}" if HAS_KEY else None)
-        assert run.result(60) == len(model)
+        assert run.result(HANG_TIMEOUT_S) == len(model)
         new_ids.append(run.id)
     return new_ids
 
@@ -69,7 +69,9 @@ def main():
             with open_cluster(directory) as client:
                 new_ids = replace_runs(client, old_ids, models)
         with open_cluster(directory) as client:
-            outcomes = [describe_call(lambda x=x: client.get_run(x).result(30)) for x in new_ids]
+            outcomes = [
+                describe_call(lambda x=x: client.get_run(x).result(HANG_TIMEOUT_S)) for x in new_ids
+            ]
             print(collections.Counter(outcome.split(":")[0] for outcome in outcomes))
             lost_count = RUN_COUNT - outcomes.count("result=100000")
             unknown_runs = [info for info in client.list_runs(None) if info.id not in new_ids]

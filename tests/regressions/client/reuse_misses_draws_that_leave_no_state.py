@@ -11,7 +11,7 @@ import multiprocessing
 import sys
 
 import numpy as np
-from _support import IS_CONTROL, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict
 from _users import start_multi_user_cluster
 
 import caravel
@@ -42,8 +42,10 @@ if __name__ == "__main__":
         for case in [item for item in sys.argv[1:] if item in FUNCTIONS] or FUNCTIONS:
             task = caravel.task(draw_number if IS_CONTROL else FUNCTIONS[case])
             np.random.seed(0)
-            (first_run := client.submit(task.bind())).wait(60)
+            (first_run := client.submit(task.bind())).wait(HANG_TIMEOUT_S)
             for values, reuse in (expected, None), (got, first_run):
                 np.random.seed(1)
-                values.append(client.submit(task.bind(), reuse=reuse).result(timeout=60))
+                values.append(
+                    client.submit(task.bind(), reuse=reuse).result(timeout=HANG_TIMEOUT_S)
+                )
     exit_with_verdict(expected, got, expected == got)

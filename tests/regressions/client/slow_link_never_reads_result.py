@@ -13,19 +13,18 @@ import sys
 import time
 
 from _remote_machine import start_machines
-from _support import IS_CONTROL, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, describe_call, report_outcome
 
 import caravel
 
 OUTPUT_COUNT = 5000
 OUTPUT_SIZE = 5000 if IS_CONTROL else 3500
-TIMEOUT_S = 70
 
 
 def read_result(cluster_file, run_id):
     start_time = time.monotonic()
     with caravel.connect(cluster_file) as client:
-        outcome = describe_call(lambda: len(client.get_run(run_id).result(TIMEOUT_S)))
+        outcome = describe_call(lambda: len(client.get_run(run_id).result(HANG_TIMEOUT_S)))
     print(f"elapsed_s={time.monotonic() - start_time:.0f}", file=sys.stderr)
     print(outcome)
 
@@ -34,7 +33,7 @@ def main():
     with start_machines() as machines, caravel.connect(machines.cluster_file) as client:
         machines.start_worker("local")
         run = client.submit(caravel.task(os.urandom).map([OUTPUT_SIZE] * OUTPUT_COUNT))
-        print(f"status={run.wait(120)}")
+        print(f"status={run.wait(HANG_TIMEOUT_S)}")
         machines.limit_link_rate("10mbit")
         command = [*machines.remote_prefix, sys.executable, __file__, "--read"]
         command += [str(machines.cluster_file), run.id]

@@ -19,7 +19,7 @@ import time
 
 from _deployment import Cluster, read_config, write_config
 from _store_machines import Machine, start_machines
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 from caravel.protocol.identifiers import get_shard_index
@@ -33,7 +33,7 @@ def submit_to_shard(client, shard_index):
 
 def read_result(client, run_id):
     try:
-        return client.get_run(run_id).result(30)
+        return client.get_run(run_id).result(HANG_TIMEOUT_S)
     except caravel.CaravelError as error:
         return repr(error)
 
@@ -66,7 +66,7 @@ def main():
         cluster.start_worker()
         with caravel.connect(cluster.cluster_file) as client:
             run = submit_to_shard(client, 1)
-            assert run.result(30) == 7
+            assert run.result(HANG_TIMEOUT_S) == 7
         for machine in [] if IS_CONTROL else shards[1]:
             machine.remove_marker()
             machine.start_replica()
@@ -79,7 +79,9 @@ def main():
         cluster.stop_process("worker", 9)
         cluster.start_worker("worker-2")
         with caravel.connect(cluster.cluster_file) as client:
-            client.submit(caravel.task(abs).bind(-7), idempotency_key="shard-local:daily").wait(30)
+            client.submit(caravel.task(abs).bind(-7), idempotency_key="shard-local:daily").wait(
+                HANG_TIMEOUT_S
+            )
             for machine in machines:
                 machine.start_replica()
             cluster.wait_until_healthy()

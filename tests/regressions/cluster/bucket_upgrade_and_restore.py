@@ -14,7 +14,7 @@ import time
 import msgspec
 from _deployment import Cluster
 from _object_storage import BUCKET_NAME, S3Server
-from _support import report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, report_outcome, wait_until
 
 PIPELINE = """
 import caravel
@@ -39,7 +39,9 @@ def submit_runs(cluster, *options):
 
 
 def count_readable_runs(cluster, run_ids):
-    results = [cluster.run_command("result", run_id, "--timeout=60") for run_id in run_ids]
+    results = [
+        cluster.run_command("result", run_id, f"--timeout={HANG_TIMEOUT_S}") for run_id in run_ids
+    ]
     return sum(len(result.stdout.strip()) == SIZE for result in results)
 
 
@@ -78,7 +80,9 @@ def main():
 
         restart_cluster(cluster, sys.executable, backup_name="old")
         got["upgraded"] = count_readable_runs(cluster, run_ids + submit_runs(cluster))
-        wait_until(lambda: len(list_conflict_keys(cluster)) == 2, 60, "a conflict on each shard")
+        wait_until(
+            lambda: len(list_conflict_keys(cluster)) == 2, description="a conflict on each shard"
+        )
         for key in list_conflict_keys(cluster):
             server.open_bucket().delete(key)
         restart_cluster(cluster, sys.executable)
@@ -88,7 +92,9 @@ def main():
         got["downgraded"] = count_readable_runs(cluster, run_ids)
 
         restart_cluster(cluster, sys.executable)
-        wait_until(lambda: len(list_conflict_keys(cluster)) == 2, 60, "a conflict on each shard")
+        wait_until(
+            lambda: len(list_conflict_keys(cluster)) == 2, description="a conflict on each shard"
+        )
         blob_keys = set(list_blob_keys(server))
         for run_id in run_ids:
             cluster.run_command("delete", run_id)
@@ -96,8 +102,10 @@ def main():
         got["deleted in a conflict"] = len(blob_keys - set(list_blob_keys(server)))
         for key in list_conflict_keys(cluster):
             server.open_bucket().delete(key)
-        wait_until(lambda: len(blob_keys - set(list_blob_keys(server))) >= 4, 60, "the deletions")
-        wait_until(lambda: not list_conflict_keys(cluster), 60, "the end of the conflict")
+        wait_until(
+            lambda: len(blob_keys - set(list_blob_keys(server))) >= 4, description="the deletions"
+        )
+        wait_until(lambda: not list_conflict_keys(cluster), description="the end of the conflict")
         cluster.stop_nodes()
     expected = {
         "upgraded": 6,

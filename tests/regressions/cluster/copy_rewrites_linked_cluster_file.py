@@ -8,7 +8,7 @@ import shutil
 import sys
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -22,7 +22,8 @@ def start_cluster(cluster, name, directory):
     options = ["--workers", 1, "--slots", 1, "--memory-limit", "256MiB", "--directory", directory]
     process = cluster.start_process(name, "up", *options)
     wait_until(
-        lambda: "is ready" in cluster.read_output(name) or process.poll() is not None, 60, name
+        lambda: "is ready" in cluster.read_output(name) or process.poll() is not None,
+        description=name,
     )
     return process.poll() is None
 
@@ -38,7 +39,7 @@ def main():
         assert start_cluster(cluster, "up-first", cluster.directory)
         with caravel.connect(cluster.cluster_file) as client:
             run = client.submit(square.bind(7))
-            assert run.result(60) == 49
+            assert run.result(HANG_TIMEOUT_S) == 49
         cluster.stop_nodes()
 
         shutil.copytree(cluster.directory, cluster.root / "copy", symlinks=True)

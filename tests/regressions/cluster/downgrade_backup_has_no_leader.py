@@ -13,7 +13,7 @@ import shutil
 import sys
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 PIPELINE = """
 import caravel
@@ -56,7 +56,7 @@ def main():
             shutil.copytree(cluster.root / "backup" / path.name, path)
         cluster.python = old_python
         cluster.start_replicas()
-        result = cluster.run_command("result", run_id, "--timeout", 40, check=False)
+        result = cluster.run_command("result", run_id, "--timeout", HANG_TIMEOUT_S, check=False)
         print(cluster.run_command("shard", check=False).stdout)
         got = result.stdout.strip() or result.stderr.strip()
     return report_outcome("49", got, got == "49")

@@ -14,7 +14,7 @@ import sys
 import msgspec
 from _deployment import Cluster
 from _object_storage import S3Server
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 PIPELINE = """
 import caravel
@@ -26,7 +26,6 @@ def count_weights(weights):
 def build_graph():
     return count_weights.bind(b"crop" * 100_000)
 """
-TIMEOUT_S = 60
 
 
 def start_cluster(cluster, python, *options):
@@ -36,7 +35,7 @@ def start_cluster(cluster, python, *options):
 
 def run_pipeline(cluster):
     run_id = cluster.run_command("submit", "pipeline.py:build_graph").stdout.strip()
-    result = cluster.run_command("result", run_id, "--timeout", TIMEOUT_S, check=False)
+    result = cluster.run_command("result", run_id, "--timeout", HANG_TIMEOUT_S, check=False)
     return (result.stdout or result.stderr).strip()
 
 
@@ -58,7 +57,7 @@ with Cluster() as cluster, S3Server(cluster.root / "s3") as server:
         assert list_blob_keys(server), f"no blob is among keys={server.list_keys()}"
         if not IS_CONTROL:
             cluster.run_command("delete", "--older-than", "0s")
-            wait_until(lambda: not list_blob_keys(server), 30, "an empty bucket")
+            wait_until(lambda: not list_blob_keys(server), description="an empty bucket")
         cluster.run_command("down")
         for directory in directories:
             shutil.rmtree(directory)

@@ -20,6 +20,8 @@ with Cluster() as cluster:
     cluster.python = os.environ["CARAVEL_030_PYTHON" if IS_CONTROL else "CARAVEL_040_PYTHON"]
     cluster.start_replicas()
     process = cluster.processes["store-0-0"]
-    wait_until(lambda: process.poll() is not None or cluster.is_healthy(), 30, "a start or exit")
+    wait_until(
+        lambda: process.poll() is not None or cluster.is_healthy(), description="a start or exit"
+    )
     outcome = "a healthy leader" if process.poll() is None else f"exit code {process.returncode}"
 sys.exit(report_outcome("exit code 78", outcome, outcome == "exit code 78"))

@@ -19,7 +19,7 @@ import time
 from _deployment import Cluster
 from _history import wait_for_snapshots
 from _store_machines import replace_machine, start_machines
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -59,7 +59,7 @@ def main():
         cluster.start_worker()
         with caravel.connect(cluster.cluster_file) as client:
             run = client.submit(caravel.task(abs).bind(-7))
-            assert run.result(30) == 7
+            assert run.result(HANG_TIMEOUT_S) == 7
             if not IS_CONTROL:
                 machines[2].remove_marker()
                 machines[2].start_replica()
@@ -79,7 +79,7 @@ def main():
                 founders[0].start_replica()
                 machines[2].start_replica()
             try:
-                got = client.get_run(run.id, 20).result(20)
+                got = client.get_run(run.id, HANG_TIMEOUT_S).result(HANG_TIMEOUT_S)
             except caravel.CaravelError as error:
                 got = repr(error)
             print(cluster.run_command("shard", check=False).stdout)

@@ -12,7 +12,7 @@ import sys
 
 from _deployment import Cluster, read_config, write_config
 from _store_machines import Machine, start_machines
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -33,7 +33,7 @@ def main():
         with caravel.connect(client_file) as client:
             while not (run := client.submit(caravel.task(abs).bind(-7))).id.startswith("01"):
                 pass
-            assert run.result(60) == 7
+            assert run.result(HANG_TIMEOUT_S) == 7
 
         cluster.stop_nodes()
         shards = [cluster.allocate_addresses(3) for _ in range(2)]
@@ -49,7 +49,7 @@ def main():
         assert "delete" not in result.stderr
         with caravel.connect(client_file) as client:
             try:
-                got = client.get_run(run.id, 20).result(20)
+                got = client.get_run(run.id, HANG_TIMEOUT_S).result(HANG_TIMEOUT_S)
             except caravel.CaravelError as error:
                 got = repr(error)
     return report_outcome("7 from a completed run of shard 1", got, got == 7)

@@ -8,7 +8,7 @@ With --control, `caravel init` creates both shards, so no log has another shard'
 import sys
 
 from _deployment import Cluster, read_config, write_config
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -35,7 +35,7 @@ def main():
         with caravel.connect(cluster.cluster_file) as client:
             runs = [client.submit(create_bytes.bind(100_000)) for _ in range(20)]
             for run in runs:
-                run.result(60)
+                run.result(HANG_TIMEOUT_S)
         run_id = next(run.id for run in runs if run.id.startswith("01"))
         cluster.stop_nodes()
 
@@ -56,7 +56,7 @@ def main():
             "result",
             run_id,
             "--timeout",
-            15,
+            HANG_TIMEOUT_S,
             "-o",
             "out.pickle",
             cluster_file=user_file,
@@ -69,7 +69,9 @@ def main():
             try:
                 graph = measure_size.bind(client.get_run(run_id).get_output())
                 assert (
-                    client.submit(graph, idempotency_key="shard-local:key", timeout=20).result(20)
+                    client.submit(
+                        graph, idempotency_key="shard-local:key", timeout=HANG_TIMEOUT_S
+                    ).result(HANG_TIMEOUT_S)
                     == 100_000
                 )
             except caravel.CaravelError as error:

@@ -11,7 +11,7 @@ import time
 import urllib.request
 
 from _deployment import Cluster, read_config, write_config
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -44,7 +44,9 @@ def main():
         (metrics_address,) = cluster.allocate_addresses(1)
         options = ["--slots", 2, "--memory-limit", "256MiB", "--metrics-address", metrics_address]
         cluster.start_process("worker", "worker", *options)
-        wait_until(lambda: " is " in cluster.read_output("worker"), 30, "the worker's start")
+        wait_until(
+            lambda: " is " in cluster.read_output("worker"), description="the worker's start"
+        )
         time.sleep(3)
         for replica_index in range(3):
             cluster.start_replica(1, replica_index)
@@ -52,7 +54,7 @@ def main():
 
         outcomes = collections.Counter()
         with caravel.connect(cluster.cluster_file) as client:
-            deadline = time.monotonic() + 45
+            deadline = time.monotonic() + HANG_TIMEOUT_S
             for value, run in enumerate(runs):
                 try:
                     assert (

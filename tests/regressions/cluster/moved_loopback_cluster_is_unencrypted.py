@@ -12,7 +12,7 @@ import shutil
 import sys
 
 from _deployment import Cluster, read_config, write_config
-from _support import report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, report_outcome, wait_until
 
 import caravel
 
@@ -38,7 +38,9 @@ def check_move(cluster, addresses):
     def have_replicas_exited():
         return all(process.poll() is not None for process in processes)
 
-    wait_until(lambda: have_replicas_exited() or cluster.is_healthy(), 120, "a start or a refusal")
+    wait_until(
+        lambda: have_replicas_exited() or cluster.is_healthy(), description="a start or a refusal"
+    )
     if not have_replicas_exited():
         return report_outcome("a refusal", "the replicas serve without TLS", False)
     output = cluster.read_output("store-0-0")
@@ -73,7 +75,7 @@ def main():
             cluster.run_command("user", "issue", "ada", "--output", cluster.root / "ada.toml")
             assert "ca_certificate" in read_config(cluster.root / "ada.toml")["credentials"]
             with caravel.connect(cluster.root / "ada.toml") as client:
-                assert client.submit(caravel.task(abs).bind(-1)).result(timeout=120) == 1
+                assert client.submit(caravel.task(abs).bind(-1)).result(timeout=HANG_TIMEOUT_S) == 1
             cluster.run_command(*commands[-1])
     return report_outcome("three refusals", refusals, all(refusals))
 

@@ -10,7 +10,7 @@ import json
 import sys
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -31,7 +31,7 @@ def main():
         cluster.run_command("user", "issue", "ada", "--output", user_file)
         with caravel.connect(user_file) as client:
             runs = [client.submit(square.bind(value)) for value in range(3)]
-            assert [run.result(60) for run in runs] == [0, 1, 4]
+            assert [run.result(HANG_TIMEOUT_S) for run in runs] == [0, 1, 4]
 
         cluster.replace_replica(0, 0, cluster.allocate_addresses(1)[0])
         second_shard = cluster.allocate_addresses(3)

@@ -16,9 +16,9 @@ import time
 
 from _deployment import Cluster, read_config, write_config
 from _store_machines import replace_machine, start_machines
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
-CLIENT = """
+CLIENT = f"""
 import os, sys, caravel
 with caravel.connect(sys.argv[1]) as client:
     runs = []
@@ -27,7 +27,7 @@ with caravel.connect(sys.argv[1]) as client:
         if run.id.startswith("00"):
             runs.append(run)
     try:
-        print(sum(len(run.result(30)) == 300_000 for run in runs))
+        print(sum(len(run.result({HANG_TIMEOUT_S})) == 300_000 for run in runs))
     except caravel.CaravelError as error:
         print(0, repr(error))
 """
@@ -81,7 +81,9 @@ def main():
         for machine in shards[1]:
             machine.copy_cluster_file()
         print("before the election:", complete_runs(cluster))
-        leader = shards[1][int(wait_until(lambda: find_leader(cluster, 1), 30, "a leader")[-1])]
+        leader = shards[1][
+            int(wait_until(lambda: find_leader(cluster, 1), description="a leader")[-1])
+        ]
         leader.stop_replica()
         leader.start_replica()
         cluster.wait_until_healthy()

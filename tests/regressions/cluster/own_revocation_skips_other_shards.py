@@ -8,7 +8,7 @@
 import sys
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -24,7 +24,7 @@ def main():
         with caravel.connect(cluster.cluster_file) as client:
             runs = (client.submit(caravel.task(str).bind("private")) for _ in range(100))
             run = next(run for run in runs if run.id.startswith("01"))  # It is on shard 1.
-            run.wait(30)
+            run.wait(HANG_TIMEOUT_S)
         revoking_file = cluster.cluster_file if IS_CONTROL else admin_file
         result = cluster.run_command(
             "user", "revoke", "ada", cluster_file=revoking_file, check=False

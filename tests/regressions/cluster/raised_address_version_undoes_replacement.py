@@ -13,7 +13,7 @@ import time
 
 from _deployment import Cluster, read_config, write_config
 from _store_machines import replace_machine, start_machines
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 from caravel.protocol.identifiers import get_shard_index
@@ -49,7 +49,7 @@ with Cluster() as cluster:
     with caravel.connect(cluster.cluster_file) as client:
         while get_shard_index((run := client.submit(caravel.task(abs).bind(-7))).id) == 0:
             pass
-        assert run.result(30) == 7
+        assert run.result(HANG_TIMEOUT_S) == 7
         leader = machines[cluster.wait_for_leader(1)["replica_index"]]
         restarted, replaced = (machine for machine in machines if machine is not leader)
         restarted.stop_replica()
@@ -62,7 +62,7 @@ with Cluster() as cluster:
         leader.stop_replica(9)
         time.sleep(1)
         try:
-            outcome = run.result(15)
+            outcome = run.result(HANG_TIMEOUT_S)
         except caravel.CaravelError as error:
             outcome = type(error).__name__
         print(cluster.run_command("shard", check=False).stdout)

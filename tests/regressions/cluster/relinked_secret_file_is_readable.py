@@ -16,7 +16,7 @@ from pathlib import Path
 
 from _bucket import serve_bucket
 from _deployment import Cluster, read_config, write_config
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -60,11 +60,13 @@ def main():
             source, link = cluster.cluster_file, file_link
         cluster.run_command("user", "issue", "bob", "--output", cluster.root / "bob.toml")
         with caravel.connect(cluster.root / "bob.toml") as bob:
-            assert not bob.submit(is_secret_readable.bind(link)).result(timeout=120)
+            assert not bob.submit(is_secret_readable.bind(link)).result(timeout=HANG_TIMEOUT_S)
         publish_version(source, link, 2)
         with caravel.connect(cluster.root / "bob.toml") as bob:
             try:
-                is_readable = bob.submit(is_secret_readable.bind(link)).result(timeout=120)
+                is_readable = bob.submit(is_secret_readable.bind(link)).result(
+                    timeout=HANG_TIMEOUT_S
+                )
                 got = f"the task read {link.name}" if is_readable else "hidden"
             except caravel.RunFailedError as error:
                 assert "PermissionDeniedError" in str(error), error

@@ -12,7 +12,7 @@ import shutil
 import sys
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -33,7 +33,7 @@ def initialize_shard(cluster, cluster_file):
     for replica_index in range(3):
         name = f"store-{cluster_file.parent.name}-{replica_index}"
         cluster.start_replica(shard_index, replica_index, cluster_file, name)
-        wait_until(lambda: "ready" in cluster.read_output(name), 30, name)
+        wait_until(lambda: "ready" in cluster.read_output(name), description=name)
     return shard_index
 
 
@@ -74,7 +74,7 @@ def main():
         with caravel.connect(cluster.cluster_file) as client:
             for value, run_id in enumerate(run_ids):
                 try:
-                    assert client.get_run(run_id).result(20) == value * value
+                    assert client.get_run(run_id).result(HANG_TIMEOUT_S) == value * value
                     outcomes["completed"] += 1
                 except caravel.CaravelError as error:
                     outcomes[type(error).__name__] += 1

@@ -37,7 +37,7 @@ def main():
         paths = [cluster.cluster_file, *(machine.cluster_file for machine in machines)]
         move_shard(machines, paths, cluster.allocate_addresses(3))
         try:
-            cluster.wait_until_healthy(timeout_s=20)
+            cluster.wait_until_healthy()
         except TimeoutError:
             return report_outcome("a healthy shard", "no leader", False)
     return report_outcome("a healthy shard", "a healthy shard", True)

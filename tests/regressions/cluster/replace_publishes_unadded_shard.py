@@ -14,7 +14,7 @@ import shutil
 import sys
 
 from _deployment import Cluster, read_config
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -24,7 +24,7 @@ def count_readable_runs(cluster_file, run_ids):
     with caravel.connect(cluster_file) as client:
         for run_id in run_ids:
             try:
-                readable_count += client.get_run(run_id, 15).result(15) == 7
+                readable_count += client.get_run(run_id, HANG_TIMEOUT_S).result(HANG_TIMEOUT_S) == 7
             except caravel.CaravelError as error:
                 print(repr(error))
     return readable_count
@@ -51,7 +51,7 @@ def main():
         with caravel.connect(cluster.cluster_file) as client:
             while len(run_ids) < 3:
                 run = client.submit(caravel.task(abs).bind(-7))
-                if run.result(60) == 7 and run.id.startswith("01"):
+                if run.result(HANG_TIMEOUT_S) == 7 and run.id.startswith("01"):
                     run_ids.append(run.id)
         assert count_readable_runs(user_file, run_ids) == 3
 

@@ -13,7 +13,7 @@ import time
 
 from _deployment import Cluster
 from _store_machines import start_machines
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -27,7 +27,9 @@ with Cluster() as cluster:
     cluster.start_worker()
     with caravel.connect(cluster.cluster_file) as client:
         graph = caravel.task(abs).bind(-7)
-        client.submit(graph, environment_variables={"DATABASE_PASSWORD": PASSWORD}).result(30)
+        client.submit(graph, environment_variables={"DATABASE_PASSWORD": PASSWORD}).result(
+            HANG_TIMEOUT_S
+        )
     machines[0].stop_replica()
     if not IS_CONTROL:
         machines[0].erase_disk()

@@ -10,7 +10,7 @@ import subprocess
 import sys
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 PIPELINE = "import caravel\ndef build_graph(): return caravel.task(abs).bind(-7)\n"
 
@@ -31,7 +31,7 @@ def change_users(cluster):
 
 
 def can_execute_task(cluster, name):
-    arguments = ["submit", "pipeline.py:build_graph", "--wait", "--timeout=30"]
+    arguments = ["submit", "pipeline.py:build_graph", "--wait", f"--timeout={HANG_TIMEOUT_S}"]
     cluster_file = cluster.root / f"{name}.toml"
     return not cluster.run_command(*arguments, cluster_file=cluster_file, check=False).returncode
 

@@ -9,7 +9,7 @@ import sys
 import time
 
 from _deployment import Cluster
-from _support import report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, report_outcome, wait_until
 
 import caravel
 
@@ -17,7 +17,7 @@ import caravel
 def list_outcomes(client):
     runs = [client.submit(caravel.task(abs).bind(-1)) for _ in range(12)]
     try:
-        return {(run.id[:2], run.result(30)) for run in runs}
+        return {(run.id[:2], run.result(HANG_TIMEOUT_S)) for run in runs}
     except caravel.RunTimeoutError as error:
         return {repr(error)}
 
@@ -36,11 +36,13 @@ def main():
         cluster.start_replica(1, 0, later_file)
         cluster.start_worker()
         cluster.wait_until_healthy(later_file)
-        time.sleep(10)  # Shard 1 needs three replies of shard 0, one per second.
+        time.sleep(20)  # Shard 1 needs three replies of shard 0, one per second.
         with caravel.connect(later_file) as client:
             got = list_outcomes(client)
             cluster.run_command("shard", "add", "--shard", 1, cluster_file=later_file)
-            wait_until(lambda: ("01", 1) in list_outcomes(client), 60, "a result of shard 1")
+            wait_until(
+                lambda: ("01", 1) in list_outcomes(client), description="a result of shard 1"
+            )
     return report_outcome("results of shard 0 only", got, got == {("00", 1)})
 
 

@@ -17,7 +17,7 @@ import time
 
 from _deployment import Cluster, read_config, write_config
 from _store_machines import Machine, replace_machine, start_machines
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -28,7 +28,7 @@ def main():
         cluster.start_worker()
         with caravel.connect(cluster.cluster_file) as client:
             run = client.submit(caravel.task(abs).bind(-7))
-            assert run.result(60) == 7
+            assert run.result(HANG_TIMEOUT_S) == 7
         first_address = replace_machine(cluster, machines, 2).address
         cluster.wait_until_healthy()
         time.sleep(2)
@@ -73,7 +73,7 @@ def main():
 
         with caravel.connect(cluster.cluster_file) as client:
             try:
-                got = client.get_run(run.id, 30).result(30)
+                got = client.get_run(run.id, HANG_TIMEOUT_S).result(HANG_TIMEOUT_S)
             except caravel.CaravelError as error:
                 got = repr(error)
         print(cluster.run_command("shard", check=False).stdout)

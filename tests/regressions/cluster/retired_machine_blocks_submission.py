@@ -19,7 +19,7 @@ import msgspec
 from _deployment import Cluster
 from _object_storage import S3Server
 from _store_machines import replace_machine, start_machines
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -66,10 +66,10 @@ with Cluster() as cluster, S3Server(cluster.root / "s3") as server:
     graph = caravel.task(len).bind(LITERAL)
     with caravel.connect(cluster.cluster_file) as client:
         run = client.submit(graph)
-        run.result(60)
+        run.result(HANG_TIMEOUT_S)
         follower_index = [row["state"] for row in cluster.list_replicas()].index("follower")
         run.delete()
-        wait_until(lambda: not list_blob_keys(server), 30, "an empty bucket")
+        wait_until(lambda: not list_blob_keys(server), description="an empty bucket")
         retired = replace_machine(cluster, machines, follower_index)
         cluster.wait_until_healthy()
         if not IS_CONTROL:
@@ -80,7 +80,7 @@ with Cluster() as cluster, S3Server(cluster.root / "s3") as server:
         print("log entries of the idle shard in 12 s:", get_applied_index(cluster) - start_index)
         is_link_slow.set()
         try:
-            outcome = client.submit(graph, timeout=45).result(30)
+            outcome = client.submit(graph, timeout=HANG_TIMEOUT_S).result(HANG_TIMEOUT_S)
         except caravel.CaravelError as error:
             outcome = repr(error)
 sys.exit(report_outcome(len(LITERAL), outcome, outcome == len(LITERAL)))

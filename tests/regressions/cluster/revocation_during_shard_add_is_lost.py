@@ -9,7 +9,7 @@ import signal
 import sys
 
 from _deployment import Cluster, read_config, write_config
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 from caravel.cluster.inspection import probe_replicas
@@ -21,7 +21,7 @@ def get_applied_index(config):
     def get_status():
         return probe_replicas(config, checks_health=False)[-1].status
 
-    return wait_until(get_status, 60, "a status").applied_index
+    return wait_until(get_status, description="a status").applied_index
 
 
 with Cluster() as cluster:
@@ -55,7 +55,9 @@ with Cluster() as cluster:
     for _ in range(5):
         try:
             with caravel.connect(user_file) as client:
-                outcome = f"the result {client.submit(caravel.task(abs).bind(-7)).result(20)}"
+                outcome = (
+                    f"the result {client.submit(caravel.task(abs).bind(-7)).result(HANG_TIMEOUT_S)}"
+                )
         except caravel.CaravelError as error:
             print(repr(error))
 sys.exit(report_outcome("a refusal of the revoked user", outcome, outcome == "a refusal"))

@@ -16,5 +16,5 @@ with Cluster() as cluster:
     if not IS_CONTROL:
         cluster.run_command("shard", "init", ",".join(cluster.allocate_addresses(3)))
     cluster.start_replica(0, 3)
-    outcome = wait_until(lambda: cluster.read_output("store-0-3"), 30, "its output").strip()
+    outcome = wait_until(lambda: cluster.read_output("store-0-3"), description="its output").strip()
 sys.exit(report_outcome("replica 3 to start", outcome, "is ready" in outcome))

@@ -49,7 +49,7 @@ def main():
         def has_leader():
             return any(row["state"] == "leader" for row in cluster.list_replicas())
 
-        wait_until(lambda: len(list_exit_messages()) > 1 or has_leader(), 90, "an outcome")
+        wait_until(lambda: len(list_exit_messages()) > 1 or has_leader(), description="an outcome")
         result = cluster.run_command("delete", "--older-than=0s", check=False)
         got = list_exit_messages()[:1] or result.stdout.strip() or result.stderr.strip()
         cluster.stop_nodes()

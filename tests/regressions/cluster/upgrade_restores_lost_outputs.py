@@ -109,7 +109,7 @@ else:
     pathlib.Path("gate").touch()
     run = client.get_run(pathlib.Path("run_id").read_text())
     try:
-        assert run.result(100) == ([[2, 2]] * len(graph[0]), 10**5)
+        assert run.result() == ([[2, 2]] * len(graph[0]), 10**5)
         tasks = [task for task in run.list_tasks() if "create_" in task.name]
         print("not restored:", [task.name for task in tasks if not task.restore_count])
     except caravel.RunFailedError as error:

@@ -6,10 +6,9 @@
 import sys
 
 import dask.bag as db
+from _support import HANG_TIMEOUT_S
 
 import caravel
-
-TIMEOUT_S = 20
 
 
 class Field:
@@ -38,7 +37,9 @@ def main():
     expected = len(fields.compute(scheduler="sync"))
     with caravel.LocalCluster(1, 1) as cluster, cluster.connect() as client:
         try:
-            actual = len(fields.compute(scheduler=client.get, task_timeout=TIMEOUT_S, retries=0))
+            actual = len(
+                fields.compute(scheduler=client.get, task_timeout=HANG_TIMEOUT_S, retries=0)
+            )
         except caravel.RunFailedError as error:
             actual = str(error).splitlines()[0]
     print(f"expected {expected} fields, got {actual}")

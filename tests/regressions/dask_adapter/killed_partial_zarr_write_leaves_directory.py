@@ -15,7 +15,7 @@ import dask.array as da
 import psutil
 import zarr
 from _live_files import glob_paths
-from _support import IS_CONTROL, exit_with_verdict, poll_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, poll_until
 
 import caravel
 
@@ -53,8 +53,8 @@ with (
     if list_staged_paths(path) and not IS_CONTROL:
         kill_process_tree(worker)
         cluster.add_worker()
-    run.result(timeout=120)
-    poll_until(lambda: not list_staged_paths(path), 5)
+    run.result(timeout=HANG_TIMEOUT_S)
+    poll_until(lambda: not list_staged_paths(path))
     got = len(list_staged_paths(path))
     if worker.poll() is None:
         worker.terminate()

@@ -6,7 +6,13 @@ The docs say that each task gets a new lock. With --control every task releases 
 
 import threading
 
-from _support import IS_CONTROL, describe_outcome, exit_with_verdict, start_value_cluster
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    describe_outcome,
+    exit_with_verdict,
+    start_value_cluster,
+)
 
 import caravel
 
@@ -25,6 +31,6 @@ def invert(value):
 if __name__ == "__main__":
     with start_value_cluster(slot_count=1) as cluster, cluster.connect() as client:
         run = client.submit(invert.map([0, 2, 4]))
-        got = describe_outcome(lambda: run.result(20))
+        got = describe_outcome(lambda: run.result(HANG_TIMEOUT_S))
         run.cancel()
     exit_with_verdict([None, 0.5, 0.25], got)

@@ -48,7 +48,7 @@ def write_final(directory, _draft):
 def write_forever(directory):
     with caravel.write_atomically(directory / "cancelled.txt"):
         (directory / "is_writing").touch()
-        time.sleep(TIMEOUT_S)
+        time.sleep(2 * TIMEOUT_S)
 
 
 with start_cluster_with_directory(slots=1) as (cluster, directory), cluster.connect() as client:
@@ -74,5 +74,5 @@ with start_cluster_with_directory(slots=1) as (cluster, directory), cluster.conn
     run = client.submit(write_forever.bind(directory))
     assert poll_until((directory / "is_writing").exists)
     run.cancel()
-    got["is clean"] = poll_until(lambda: not any(directory.glob(".caravel-*")), timeout_s=20)
+    got["is clean"] = poll_until(lambda: not any(directory.glob(".caravel-*")))
 exit_with_verdict({"directories after the retry": 0, "text": "final", "is clean": True}, got)

@@ -4,13 +4,14 @@
 The run completes, and the rows are lost. No object is returned. The control omits the removal.
 """
 
+import os
 import pathlib
-import time
 
 from _support import (
     IS_CONTROL,
     call_directly,
     exit_with_verdict,
+    poll_until,
     run_task,
     start_value_client,
     use_deletion_guard,
@@ -36,7 +37,7 @@ def add_row(report):
 
 def read_report(call_function, path):
     call_function(add_row, Report(path))
-    time.sleep(2)
+    poll_until(lambda: os.path.exists(path) and os.path.getsize(path))
     return pathlib.Path(path).read_text() if pathlib.Path(path).exists() else None
 
 

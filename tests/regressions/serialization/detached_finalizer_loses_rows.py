@@ -12,6 +12,7 @@ from _support import (
     IS_CONTROL,
     call_directly,
     exit_with_verdict,
+    poll_until,
     run_task,
     start_value_client,
     use_deletion_guard,
@@ -40,7 +41,8 @@ def build_report(path):
 
 def read_report(call_function, path):
     call_function(build_report, path)
-    time.sleep(2)
+    poll_until(lambda: "row" in pathlib.Path(path).read_text())
+    time.sleep(2)  # No second copy may append the row again.
     return pathlib.Path(path).read_text()
 
 

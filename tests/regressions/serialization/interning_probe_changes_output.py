@@ -36,7 +36,7 @@ def create_scene():
     return Scene(), Scene.events
 
 
-@caravel.task(timeout=4, retries=0)
+@caravel.task(timeout=TIMEOUT_S / 2, retries=0)
 def list_scenes():
     Scene(), Scene()
     return Scene.instances

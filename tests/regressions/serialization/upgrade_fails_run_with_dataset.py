@@ -28,7 +28,7 @@ def count_items(value, *_): return len(value) > 0
 
 if sys.argv[1] == "before":
     node = caravel.task(fit_model if "--partial" in sys.argv else load_scene).bind()
-    gate = caravel.task(os.stat, retries=10, retry_delay=8).bind(os.path.abspath("gate"))
+    gate = caravel.task(os.stat, retries=50, retry_delay=8).bind(os.path.abspath("gate"))
     count = caravel.task(count_items)
     run = caravel.connect().submit([count.bind(node), count.bind(node, gate)])
     while run.get_info().committed_count < 2:

@@ -14,7 +14,7 @@ import sys
 from _deployment import Cluster
 from _live_files import glob_paths
 from _store_machines import start_machines
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -33,10 +33,11 @@ def main():
         cluster.start_worker()
         with caravel.connect(cluster.cluster_file) as client:
             small_run = client.submit(caravel.task(abs).bind(-7))
-            client.submit(caravel.task(os.urandom).bind(200_000_000)).wait(60)
+            client.submit(caravel.task(os.urandom).bind(200_000_000)).wait(HANG_TIMEOUT_S)
             for machine in machines:  # The third copy follows the commit.
                 wait_until(
-                    lambda: glob_paths(machine.replica_directory, "blobs/v1/??/*"), 60, "a copy"
+                    lambda: glob_paths(machine.replica_directory, "blobs/v1/??/*"),
+                    description="a copy",
                 )
             cluster.wait_until_healthy()
             for machine in machines:
@@ -47,8 +48,8 @@ def main():
             for machine in machines:
                 machine.start_replica()
             try:
-                got = small_run.result(40)
-                wait_until(lambda: is_loss_reported(cluster), 40, "verified replicas")
+                got = small_run.result(HANG_TIMEOUT_S)
+                wait_until(lambda: is_loss_reported(cluster), description="verified replicas")
             except (caravel.CaravelError, TimeoutError) as error:
                 got = repr(error)
             print(cluster.run_command("shard", check=False).stdout)

@@ -19,7 +19,7 @@ from _nodes import (
     restart_dead_replicas,
     stop_node,
 )
-from _support import IS_CONTROL, exit_with_verdict, log_message, poll_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -40,7 +40,7 @@ def write_log_entries(client, run_count):
     """Append 4 MB to the log per run."""
     for _ in range(run_count):
         run = client.submit(generate_bytes.map(range(1000)))
-        assert run.wait(60) == "completed"
+        assert run.wait(HANG_TIMEOUT_S) == "completed"
 
 
 def invert_marker_byte(path):
@@ -59,7 +59,7 @@ def main():
         cluster.connect() as client,
     ):
         old_run = client.submit(echo.bind(MARKER))
-        assert old_run.result(60) == MARKER
+        assert old_run.result(HANG_TIMEOUT_S) == MARKER
         write_log_entries(client, 3)  # The history's row reaches the main file at a checkpoint.
         leader = get_leader(cluster)
         follower = get_follower(cluster)
@@ -83,7 +83,7 @@ def main():
         for message in read_log_messages(cluster, follower.name)[-2:]:
             log_message(f"{follower.name}: {message:.200}")
         restart_dead_replicas(cluster)
-        is_readable = poll_until(read_old_run, 45)
+        is_readable = poll_until(read_old_run)
         log_message(f"caravel shard:\n{describe_shards(cluster)}")
         follower_messages = read_log_messages(cluster, follower.name, ("critical",))
     exit_with_verdict(

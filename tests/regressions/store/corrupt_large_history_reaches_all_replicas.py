@@ -11,7 +11,7 @@ import os
 import tempfile
 
 from _nodes import describe_shards, get_leader, list_replicas, restart_dead_replicas, stop_node
-from _support import IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -31,7 +31,7 @@ def generate_bytes(index):
 def write_log_entries(client, run_count):
     """Append 4 MB to the log, and 8 MB to the history, per run."""
     for _ in range(run_count):
-        assert client.submit(generate_bytes.map(range(1000))).wait(60) == "completed"
+        assert client.submit(generate_bytes.map(range(1000))).wait(HANG_TIMEOUT_S) == "completed"
 
 
 def invert_marker_byte(path):
@@ -71,7 +71,7 @@ def main():
         cluster.connect() as client,
     ):
         old_run, other_run = client.submit(echo.bind(MARKER)), client.submit(echo.bind(42))
-        assert (old_run.result(60), other_run.result(60)) == (MARKER, 42)
+        assert (old_run.result(HANG_TIMEOUT_S), other_run.result(HANG_TIMEOUT_S)) == (MARKER, 42)
         leader = get_leader(cluster)
         while (leader.directory / "history.sqlite").stat().st_size < 140 * MIB:
             write_log_entries(client, 1)
@@ -82,13 +82,13 @@ def main():
             if node.name != leader.name:
                 stop_node(cluster, node.name)
                 write_log_entries(client, 16)
-                assert poll_until(lambda: is_shard_healthy(cluster), 180), describe_shards(cluster)
+                assert poll_until(lambda: is_shard_healthy(cluster)), describe_shards(cluster)
                 log_message(f"{node.name} is back, and `caravel shard` shows no problem")
         if IS_CONTROL:
             invert_marker_byte(get_leader(cluster).directory / "history.sqlite")
         corrupt_copy_count = count_corrupt_copies(cluster)
-        is_old_run_readable = poll_until(lambda: is_readable(cluster, old_run, MARKER), 20)
-        is_other_run_readable = poll_until(lambda: is_readable(cluster, other_run, 42), 20)
+        is_old_run_readable = poll_until(lambda: is_readable(cluster, old_run, MARKER))
+        is_other_run_readable = poll_until(lambda: is_readable(cluster, other_run, 42))
         log_message(f"caravel shard:\n{describe_shards(cluster)}")
     exit_with_verdict(
         "both runs are readable, and one of three copies is corrupt",

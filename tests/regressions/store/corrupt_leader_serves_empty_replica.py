@@ -13,7 +13,7 @@ import sys
 import tempfile
 
 from _nodes import describe_shards, list_replicas_by_role, stop_node
-from _support import exit_with_verdict, poll_until
+from _support import HANG_TIMEOUT_S, exit_with_verdict, poll_until
 
 import caravel
 
@@ -48,20 +48,20 @@ def main():
         caravel.LocalCluster(2, 2, directory=f"{directory}/cluster", memory_limit=2**29) as cluster,
         cluster.connect() as client,
     ):
-        client.submit(echo.bind(MARKER)).wait(60)
+        client.submit(echo.bind(MARKER)).wait(HANG_TIMEOUT_S)
         other_run = client.submit(echo.bind(42))
         for _ in range(12):
-            client.submit(caravel.task(os.urandom).map([4000] * 1000)).wait(60)
+            client.submit(caravel.task(os.urandom).map([4000] * 1000)).wait(HANG_TIMEOUT_S)
         replicas = list_replicas_by_role(cluster)
-        assert poll_until(lambda: all(map(count_markers, replicas)), 60)
+        assert poll_until(lambda: all(map(count_markers, replicas)))
         stop_node(cluster, replicas[2].name)
         shutil.rmtree(replicas[2].directory)
         for node in replicas[:CORRUPT_COUNT]:
             invert_marker_byte(node)
         cluster.restart_node(replicas[2].name)
-        is_healthy = poll_until(lambda: is_shard_healthy(cluster), 120)
+        is_healthy = poll_until(lambda: is_shard_healthy(cluster))
         is_copy_intact = count_markers(replicas[2]) > count_markers(replicas[0])
-        outcome = is_healthy, other_run.result(30), is_copy_intact
+        outcome = is_healthy, other_run.result(HANG_TIMEOUT_S), is_copy_intact
     expected = True, 42, CORRUPT_COUNT == 1
     exit_with_verdict(expected, outcome, outcome == expected)
 

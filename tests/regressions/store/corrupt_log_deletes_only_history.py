@@ -19,7 +19,7 @@ import time
 
 import psutil
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -44,12 +44,14 @@ def main():
         cluster.wait_until_healthy()
         cluster.start_worker()
         with caravel.connect(cluster.cluster_file) as client:
-            (run := client.submit(caravel.task(abs).bind(-7))).wait(30)
+            (run := client.submit(caravel.task(abs).bind(-7))).wait(HANG_TIMEOUT_S)
             run.delete()  # It starts a snapshot.
-            wait_until(lambda: any(directory.glob("snapshots/[0-9]*")), 60, "a snapshot")
+            wait_until(lambda: any(directory.glob("snapshots/[0-9]*")), description="a snapshot")
             runs = [client.submit(caravel.task(abs).bind(-7)) for _ in range(RUN_COUNT)]
-            assert all(run.result(30) == 7 for run in runs)
-            wait_until(lambda: count_kept_runs(directory) == RUN_COUNT, 60, "a written history")
+            assert all(run.result(HANG_TIMEOUT_S) == 7 for run in runs)
+            wait_until(
+                lambda: count_kept_runs(directory) == RUN_COUNT, description="a written history"
+            )
         cluster.stop_process("worker")
         supervisor = psutil.Process(cluster.processes["store-0-0"].pid)
         supervisor.suspend()  # It would restart the replica.
@@ -69,7 +71,7 @@ def main():
             options = "--shard=0", "--replica=0", "--accept-data-loss"
             cluster.run_command("shard", "force-verify", *options)
         cluster.start_replicas()
-        wait_until(cluster.list_replicas, 30, "a start")
+        wait_until(cluster.list_replicas, description="a start")
         print(cluster.run_command("shard", check=False).stdout)
         cluster.stop_nodes()
         print(sorted(path.name for path in directory.glob("history*")))

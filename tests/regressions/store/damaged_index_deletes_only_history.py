@@ -22,7 +22,7 @@ import sys
 from _deployment import Cluster
 from _history import wait_for_snapshots
 from _store_machines import start_machines
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -54,7 +54,7 @@ def main():
         ((machine,),) = start_machines(cluster, [1])
         cluster.start_worker()
         with caravel.connect(cluster.cluster_file) as client:
-            client.submit(caravel.task(abs).bind(-7), name="flood-map").result(30)
+            client.submit(caravel.task(abs).bind(-7), name="flood-map").result(HANG_TIMEOUT_S)
             wait_for_snapshots(client, [machine])
             machine.stop_replica()
             path = machine.replica_directory / "history.sqlite"
@@ -63,11 +63,11 @@ def main():
             data = path.read_bytes() if "header" in sys.argv else None
             machine.start_replica()
             if data is not None:
-                wait_until(path.with_suffix(".corrupt").exists, 30, "history.corrupt")
+                wait_until(path.with_suffix(".corrupt").exists, description="history.corrupt")
                 is_kept = path.with_suffix(".corrupt").read_bytes() == data
                 return report_outcome("an unchanged history.corrupt", f"{is_kept=}", is_kept)
             with contextlib.suppress(TimeoutError):
-                cluster.wait_until_healthy(timeout_s=30)
+                cluster.wait_until_healthy()
             run_count = len(client.list_runs())
     return report_outcome("6 runs", f"{run_count} runs", run_count == 6)
 

@@ -14,11 +14,11 @@ import tempfile
 import threading
 
 from _object_storage import FaultProxy, S3Server
+from _support import HANG_TIMEOUT_S
 
 import caravel
 
 IS_CONTROL = "--control" in sys.argv
-TIMEOUT_S = 60
 OUTPUT_SIZE = 1_000_000
 upload_started, run_completed, upload_finished = (threading.Event() for _ in range(3))
 
@@ -28,7 +28,7 @@ def intercept_request(handler):
     if handler.command != "PUT" or len(body) < OUTPUT_SIZE or upload_started.is_set():
         return handler.send_reply(*handler.forward_request(body))
     upload_started.set()
-    run_completed.wait(TIMEOUT_S)
+    run_completed.wait(HANG_TIMEOUT_S)
     if not IS_CONTROL:
         del handler.headers["Content-MD5"]
     damaged_body = bytearray(body)
@@ -48,16 +48,16 @@ with (
     cluster.connect() as client,
 ):
     run = client.submit(caravel.task(bytes).bind(OUTPUT_SIZE))
-    assert upload_started.wait(TIMEOUT_S)
+    assert upload_started.wait(HANG_TIMEOUT_S)
     os.kill(next(x.pid for x in cluster.list_nodes() if x.role == "worker"), signal.SIGKILL)
     cluster.add_worker(slots=1)
-    assert run.result(TIMEOUT_S) == bytes(OUTPUT_SIZE)
+    assert run.result(HANG_TIMEOUT_S) == bytes(OUTPUT_SIZE)
     run_completed.set()
-    assert upload_finished.wait(TIMEOUT_S)
+    assert upload_finished.wait(HANG_TIMEOUT_S)
     with cluster.connect() as reader:
         run = reader.get_run(run.id)
         try:
-            got = run.get_status().value, len(run.result(30))
+            got = run.get_status().value, len(run.result(HANG_TIMEOUT_S))
         except caravel.CaravelError as error:
             got = type(error).__name__
 print(f"expected {('completed', OUTPUT_SIZE)}, got {got}")

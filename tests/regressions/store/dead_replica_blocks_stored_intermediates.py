@@ -14,7 +14,7 @@ import psutil
 from _namespaces import enter_namespaces, start_cluster_on_disks
 from _nodes import list_replicas_by_role
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, report_outcome, wait_until
 
 import caravel
 
@@ -33,7 +33,7 @@ def is_intermediate_stored(client):
     """A failed run keeps its stored intermediates."""
     time.sleep(0.5)
     run = client.submit(read_tile.bind(load_tile.bind(), 1))
-    assert run.wait(60) == "failed"
+    assert run.wait(HANG_TIMEOUT_S) == "failed"
     return run.list_tasks()[0].is_stored
 
 
@@ -54,7 +54,7 @@ def main():
         is_stored = False
         try:
             with contextlib.suppress(TimeoutError):
-                is_stored = wait_until(lambda: is_intermediate_stored(client), 90)
+                is_stored = wait_until(lambda: is_intermediate_stored(client))
         finally:
             for process in processes:
                 process.resume()

@@ -16,12 +16,11 @@ from pathlib import Path
 
 from _namespaces import enter_mount_namespace, list_free_mib, mount_small_disks
 from _nodes import run_command
-from _support import IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
 
 import caravel
 
 DISK_SIZE = 400 * MIB
-TIMEOUT_S = 30
 
 
 @caravel.task
@@ -35,7 +34,7 @@ def submit_run(client, output_count, timeout_s, errors=caravel.ClusterOverloaded
         run = client.submit(generate_bytes.map(range(output_count)), timeout=timeout_s)
     except errors:
         return None
-    assert run.wait(60) == "completed"
+    assert run.wait(HANG_TIMEOUT_S) == "completed"
     time.sleep(0.6)  # The history is written every 0.5 s.
     return run
 
@@ -59,9 +58,9 @@ def check_deletion(directory, paths):
         for arguments in [[x.id] for x in runs[:5]] if IS_CONTROL else [["--older-than", "1s"]]:
             time.sleep(1)
             log_message(run_command(cluster, "delete", *arguments).stdout.strip())
-        deadline = time.monotonic() + TIMEOUT_S
+        deadline = time.monotonic() + HANG_TIMEOUT_S
         errors = caravel.ClusterOverloadedError, caravel.ClusterUnavailableError
-        accepts_runs = bool(poll_until(lambda: submit_run(client, 1, 3, errors), TIMEOUT_S))
+        accepts_runs = bool(poll_until(lambda: submit_run(client, 1, 3, errors), HANG_TIMEOUT_S))
         # A follower can still be shrinking its file when the leader accepts runs again.
         poll_until(
             lambda: has_shrunk(sizes_before, list_history_sizes(paths)), deadline - time.monotonic()
@@ -77,7 +76,7 @@ def main():
         with mount_small_disks(directory, DISK_SIZE) as paths:
             accepts_runs, sizes_before, sizes_after = check_deletion(directory, paths)
     exit_with_verdict(
-        f"the history shrinks, and `submit` succeeds within {TIMEOUT_S} s",
+        f"the history shrinks, and `submit` succeeds within {HANG_TIMEOUT_S} s",
         f"history_mib={sizes_before} before and {sizes_after} after, {accepts_runs=}",
         accepts_runs and has_shrunk(sizes_before, sizes_after),
     )

@@ -10,11 +10,10 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 from _live_files import glob_paths, read_files
-from _support import exit_with_verdict
+from _support import exit_with_verdict, poll_until
 
 import caravel
 
@@ -49,11 +48,8 @@ def main():
             (info,) = client.list_runs()
             client.get_run(info.id).delete()
             cluster.restart_node(follower.name)
-            deadline = time.monotonic() + 60
-            while (names := list_files_with_passwords(directory, passwords)) and (
-                time.monotonic() < deadline
-            ):
-                time.sleep(0.2)
+            poll_until(lambda: not list_files_with_passwords(directory, passwords), interval_s=0.2)
+            names = list_files_with_passwords(directory, passwords)
     return exit_with_verdict("no file has a password", names or "none has one", not names)
 
 

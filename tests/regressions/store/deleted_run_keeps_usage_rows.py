@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from _support import IS_CONTROL, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict
 
 import caravel
 
@@ -31,7 +31,7 @@ async def complete_and_delete_runs(cluster_file):
     async def submit_runs(count):
         for index in range(count):
             run = await client.submit(echo.bind(index), pool="empty" if IS_CONTROL else None)
-            await (run.cancel() if IS_CONTROL else run.wait(60))
+            await (run.cancel() if IS_CONTROL else run.wait(HANG_TIMEOUT_S))
             await run.delete()
 
     async with caravel.connect_async(cluster_file) as client:

@@ -18,7 +18,7 @@ import time
 
 from _deployment import Cluster
 from _store_machines import Machine
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -41,7 +41,9 @@ def start_machines(cluster):
 
 def fill_history(client, path):
     while path.stat().st_size < HISTORY_SIZE:
-        client.submit([caravel.task(os.urandom).bind(3600) for _ in range(500)]).wait(60)
+        client.submit([caravel.task(os.urandom).bind(3600) for _ in range(500)]).wait(
+            HANG_TIMEOUT_S
+        )
 
 
 def main():
@@ -50,12 +52,15 @@ def main():
         cluster.start_worker()
         with caravel.connect(cluster.cluster_file) as client:
             kept_run, old_run = (client.submit(caravel.task(abs).bind(-7)) for _ in range(2))
-            assert kept_run.result(30) == old_run.result(30) == 7
+            assert kept_run.result(HANG_TIMEOUT_S) == old_run.result(HANG_TIMEOUT_S) == 7
             fill_history(client, machines[0].replica_directory / "history.sqlite")
             time.sleep(2)
             cluster.wait_until_healthy()
             machines[2].stop_replica()
-            client.submit(caravel.task(abs).bind(-7)).wait(30) if IS_CONTROL else old_run.delete()
+            if IS_CONTROL:
+                client.submit(caravel.task(abs).bind(-7)).wait(HANG_TIMEOUT_S)
+            else:
+                old_run.delete()
             time.sleep(2)
         cluster.stop_process("worker")
         for machine in machines:
@@ -65,9 +70,12 @@ def main():
         for machine in machines:
             machine.start_replica()
         try:
-            wait_until(lambda: "leader" in [x["state"] for x in cluster.list_replicas()], 40, "")
+            wait_until(
+                lambda: "leader" in [x["state"] for x in cluster.list_replicas()],
+                description="a leader",
+            )
             with caravel.connect(cluster.cluster_file) as client:
-                got = client.get_run(kept_run.id).result(20)
+                got = client.get_run(kept_run.id).result(HANG_TIMEOUT_S)
         except (TimeoutError, caravel.CaravelError) as error:
             got = f"no leader: {error!r}"
         print(cluster.run_command("shard", check=False).stdout)

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import boto3
 from _object_storage import BUCKET_NAME, HOST, S3Server
+from _support import HANG_TIMEOUT_S
 
 import caravel
 
@@ -47,7 +48,11 @@ def read_after_restart(cluster_directory, run_id):
             live_count = sum(node.is_alive for node in replicas)
             with cluster.connect() as client:
                 try:
-                    output_size = len(client.get_run(run_id, timeout=10).result(timeout=10))
+                    output_size = len(
+                        client.get_run(run_id, timeout=HANG_TIMEOUT_S).result(
+                            timeout=HANG_TIMEOUT_S
+                        )
+                    )
                 except caravel.CaravelError as error:
                     output_size = type(error).__name__
             return f"live_replica_count={live_count}, {output_size=}"
@@ -65,7 +70,7 @@ def main():
             cluster.connect() as client,
         ):
             run = client.submit(create_tile.bind(OUTPUT_SIZE))
-            run.result(timeout=60)
+            run.result(timeout=HANG_TIMEOUT_S)
         if "--control" not in sys.argv:
             create_directory_marker(server)
         outcomes = [read_after_restart(cluster_directory, run.id) for _ in range(2)]

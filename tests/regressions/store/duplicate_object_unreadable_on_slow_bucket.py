@@ -16,12 +16,12 @@ import time
 from pathlib import Path
 
 from _object_storage import FaultProxy, S3Server
+from _support import HANG_TIMEOUT_S
 
 import caravel
 
 OUTPUT_SIZE = 40_000_000
 BYTES_PER_S = 1_000_000
-READ_TIMEOUT_S = 85
 
 has_lost_response = threading.Event()
 
@@ -51,11 +51,11 @@ def main():
         cluster.connect() as client,
     ):
         run = client.submit(create_map.bind(OUTPUT_SIZE))
-        status = run.wait(timeout=60)
+        status = run.wait(timeout=HANG_TIMEOUT_S)
         print(f"{status=}, keys={[key for key in server.list_keys() if '/v1/' in key]}")
         start_time = time.monotonic()
         try:
-            output_size = len(run.result(timeout=READ_TIMEOUT_S))
+            output_size = len(run.result(timeout=HANG_TIMEOUT_S))
         except caravel.CaravelError as error:
             print(f"{error!r:.800}")
             output_size = type(error).__name__

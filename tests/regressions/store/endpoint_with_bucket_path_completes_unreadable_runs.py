@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 
 from _object_storage import BUCKET_NAME, S3Server
+from _support import HANG_TIMEOUT_S
 
 import caravel
 
@@ -32,7 +33,7 @@ def run_and_read(config):
         run = client.submit(create_tile.bind(OUTPUT_SIZE))
         status = str(run.wait(timeout=60))
         try:
-            return status, len(run.result(timeout=10))
+            return status, len(run.result(timeout=HANG_TIMEOUT_S))
         except caravel.ClusterUnavailableError as error:
             print(f"{error!r:.400}")
             return status, type(error).__name__

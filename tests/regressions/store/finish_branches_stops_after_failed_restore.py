@@ -11,6 +11,7 @@ import time
 
 from _nodes import kill_workers
 from _support import (
+    HANG_TIMEOUT_S,
     IS_CONTROL,
     block_first_execution,
     report_outcome,
@@ -52,7 +53,7 @@ def main():
             wait_until((directory / "started").exists)
             os.remove(path)
             kill_workers(cluster)
-        result = run.get_partial_result(90)
+        result = run.get_partial_result(HANG_TIMEOUT_S)
         print([(item.task_name, item.failure.type_name) for item in run.list_failures()])
     return report_outcome({"dependent": None, "independent": 7}, result)
 

@@ -11,7 +11,7 @@ import sys
 
 from _deployment import Cluster
 from _store_machines import start_machines
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -26,7 +26,7 @@ with Cluster() as cluster:
     cluster.start_worker()
     with caravel.connect(cluster.cluster_file) as client:
         run = client.submit(caravel.task(abs).bind(-7))
-        run.result(30)
+        run.result(HANG_TIMEOUT_S)
         cluster.wait_until_healthy()
         rebooted_machines = machines[1:] if IS_CONTROL else machines
         for machine in rebooted_machines:
@@ -36,14 +36,14 @@ with Cluster() as cluster:
             machine.erase_disk()
         for machine in rebooted_machines:
             machine.start_replica()
-        wait_until(cluster.list_replicas, 30, "an answer")
-        print(wait_until(lambda: find_advice(cluster), 30, "the advice to force a replica"))
+        wait_until(cluster.list_replicas, description="an answer")
+        print(wait_until(lambda: find_advice(cluster), description="the advice to force a replica"))
         forced = rebooted_machines[0]
         forced.stop_replica()
         forced.force_verification()
         forced.start_replica()
         try:
-            outcome = client.get_run(run.id, 20).result(20)
+            outcome = client.get_run(run.id, HANG_TIMEOUT_S).result(HANG_TIMEOUT_S)
         except caravel.CaravelError as error:
             outcome = type(error).__name__
             print(cluster.run_command("shard", check=False).stdout)

@@ -12,7 +12,7 @@ import time
 from _deployment import Cluster
 from _history import complete_runs, count_readable_runs, wait_for_snapshots
 from _store_machines import start_machines
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -24,7 +24,7 @@ with Cluster() as cluster:
     with caravel.connect(cluster.cluster_file) as client:
         wait_for_snapshots(client, machines)
         time.sleep(1)
-        client.submit(caravel.task(abs).bind(-7), name=MARKER_NAME).result(30)
+        client.submit(caravel.task(abs).bind(-7), name=MARKER_NAME).result(HANG_TIMEOUT_S)
         complete_runs(client, 10)
     cluster.wait_until_healthy()
     cluster.stop_process("worker")

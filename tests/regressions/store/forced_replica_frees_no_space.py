@@ -12,14 +12,14 @@ import time
 from _deployment import Cluster
 from _live_files import glob_paths
 from _store_machines import start_machines
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, poll_until, report_outcome
 
 import caravel
 
 
 def delete_new_run(client, size):
     run = client.submit(caravel.task(os.urandom).bind(size))
-    run.wait(30)
+    run.wait(HANG_TIMEOUT_S)
     run.delete()
 
 
@@ -32,7 +32,7 @@ def main():
         ((machine,),) = start_machines(cluster, [1])
         cluster.start_worker()
         with caravel.connect(cluster.cluster_file) as client:
-            client.submit(caravel.task(abs).bind(-7), name="corrupt-record").wait(30)
+            client.submit(caravel.task(abs).bind(-7), name="corrupt-record").wait(HANG_TIMEOUT_S)
             for _ in range(30):
                 delete_new_run(client, 10_000)
                 time.sleep(0.1)
@@ -44,10 +44,9 @@ def main():
             cluster.wait_until_healthy()
             for _ in range(5):
                 delete_new_run(client, 10_000_000)
-            deadline = time.monotonic() + 20
-            while (count := count_blobs(machine)) and time.monotonic() < deadline:
-                time.sleep(0.1)
-    return report_outcome("0 blobs 20 s after the deletions", count, count == 0)
+            poll_until(lambda: not count_blobs(machine))
+            count = count_blobs(machine)
+    return report_outcome("0 blobs after the deletions", count, count == 0)
 
 
 if __name__ == "__main__":

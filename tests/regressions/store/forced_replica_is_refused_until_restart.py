@@ -13,7 +13,7 @@ import tomllib
 from pathlib import Path
 
 import psutil
-from _support import IS_CONTROL, exit_with_verdict, get_call_outcome, poll_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, get_call_outcome, poll_until
 
 import caravel
 
@@ -91,7 +91,9 @@ def back_up_replicas():
 
 def compute_value(client):
     outcome = get_call_outcome(
-        lambda: client.submit(caravel.task(abs).bind(-1), timeout=20).result(20)
+        lambda: client.submit(caravel.task(abs).bind(-1), timeout=HANG_TIMEOUT_S).result(
+            HANG_TIMEOUT_S
+        )
     )
     return str(outcome).partition(":")[0]
 

@@ -13,14 +13,14 @@ import sys
 import tempfile
 from pathlib import Path
 
-from _object_storage import FaultProxy, S3Server, wait_until
+from _object_storage import FaultProxy, S3Server
+from _support import HANG_TIMEOUT_S, poll_until
 
 import caravel
 
 IS_CONTROL = "--control" in sys.argv
 OUTPUT_SIZE = 1_000_000
 RUN_COUNT = 5
-DELETION_TIMEOUT_S = 40
 
 
 @caravel.task
@@ -54,24 +54,24 @@ def main():
 
         client = start_cluster(object_storage=server.build_config(proxy.port))
         runs = [client.submit(generate_bytes.bind(index)) for index in range(RUN_COUNT)]
-        assert all(run.wait(60) == "completed" for run in runs)
+        assert all(run.wait(HANG_TIMEOUT_S) == "completed" for run in runs)
         quota["size"] = RUN_COUNT * OUTPUT_SIZE
         if not IS_CONTROL:
             resources.close()
             client = start_cluster()
         for run in runs:
             client.get_run(run.id).delete()
-        wait_until(lambda: get_used_size() < OUTPUT_SIZE, DELETION_TIMEOUT_S)
+        poll_until(lambda: get_used_size() < OUTPUT_SIZE, interval_s=0.2)
         used_size = get_used_size()
         run = client.submit(generate_bytes.bind(-1))
         with contextlib.suppress(caravel.CaravelError, TimeoutError):
-            run.wait(15)
+            run.wait(HANG_TIMEOUT_S)
         status = str(run.get_status())
         log_lines = Path(directory, "cluster/logs/store-0-0.log").read_text().splitlines()
         print(*[line[:350] for line in log_lines if "sweep" in line][-1:])
     print(
         f"expected used_size < {OUTPUT_SIZE} and a completed run after deleting all runs, "
-        f"got {used_size=} after {DELETION_TIMEOUT_S} s and {status=}"
+        f"got {used_size=} after {HANG_TIMEOUT_S} s and {status=}"
     )
     return int(used_size >= OUTPUT_SIZE or status != "completed")
 

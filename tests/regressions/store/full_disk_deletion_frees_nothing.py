@@ -15,7 +15,7 @@ from pathlib import Path
 
 from _namespaces import enter_mount_namespace, list_free_mib, mount_small_disks
 from _nodes import describe_shards, list_replicas, read_log_messages, run_command
-from _support import IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -40,7 +40,7 @@ def fill_disks(client, paths):
         size = sum(free_sizes) // 2 if is_last else RUN_SIZE
         run = client.submit(generate_bytes.map(range(size // OUTPUT_SIZE), size=OUTPUT_SIZE))
         try:
-            assert run.wait(12 if is_last else 60) == "completed"
+            assert run.wait(12 if is_last else HANG_TIMEOUT_S) == "completed"
         except caravel.RunTimeoutError:
             return runs, run
         runs.append(run)
@@ -62,7 +62,7 @@ def check_deletion(directory, paths):
             except caravel.CaravelError:
                 return False
 
-        has_completed = poll_until(is_completed, 60)
+        has_completed = poll_until(is_completed)
         free_sizes = list_free_mib(paths)
         dead_names = [node.name for node in list_replicas(cluster) if not node.is_alive]
         for node in list_replicas(cluster):
@@ -80,7 +80,7 @@ def main():
             has_completed, free_sizes, dead_names = check_deletion(directory, paths)
     exit_with_verdict(
         "the deletion frees space, the waiting run completes and no replica exits",
-        f"{has_completed=} after 60 s, free_mib={free_sizes}, exited={dead_names}",
+        f"{has_completed=}, free_mib={free_sizes}, exited={dead_names}",
         has_completed and not dead_names,
     )
 

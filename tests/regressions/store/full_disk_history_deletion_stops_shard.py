@@ -22,7 +22,7 @@ from _nodes import (
     restart_dead_replicas,
     run_command,
 )
-from _support import IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -44,7 +44,7 @@ def fill_disks(client):
         except caravel.ClusterOverloadedError as error:
             log_message(f"submit: {error}")
             return finish_times
-        assert run.wait(60) == "completed"
+        assert run.wait(HANG_TIMEOUT_S) == "completed"
         finish_times[run.id] = run.get_info().finished_at
 
 
@@ -78,7 +78,7 @@ def check_deletion(directory, paths):
             except caravel.CaravelError:
                 return False
 
-        accepts_runs = poll_until(complete_run, 30)
+        accepts_runs = poll_until(complete_run)
         if not accepts_runs:
             log_message(f"free MiB: {list_free_mib(paths)}; deleting all other runs")
             result = run_command(cluster, "delete", "--older-than", "1s")
@@ -99,7 +99,7 @@ def main():
             accepts_runs, free_sizes = check_deletion(directory, paths)
     exit_with_verdict(
         "the deletion frees about 200 MiB per replica, and the shard accepts runs",
-        f"{accepts_runs=} after 30 s, free_mib={free_sizes}",
+        f"{accepts_runs=}, free_mib={free_sizes}",
         accepts_runs,
     )
 

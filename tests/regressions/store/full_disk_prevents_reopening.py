@@ -13,7 +13,7 @@ import subprocess
 import sys
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -29,7 +29,7 @@ def main():
         try:
             cluster.run_command(*UP_ARGUMENTS)
             with caravel.connect(cluster.cluster_file) as client:
-                (run := client.submit(caravel.task(bytes).bind(8 << 20))).wait(120)
+                (run := client.submit(caravel.task(bytes).bind(8 << 20))).wait(HANG_TIMEOUT_S)
             cluster.run_command("down")
             with contextlib.suppress(OSError), open(cluster.directory / "other", "wb", 0) as file:
                 while True:

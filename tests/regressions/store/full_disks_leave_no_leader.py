@@ -20,7 +20,7 @@ import sys
 
 from _deployment import Cluster
 from _store_machines import Machine
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 DISK_SIZE_MB = 600
 CLIENT_SOURCE = """
@@ -29,7 +29,7 @@ with caravel.connect() as client:
     try:
         for index in range(int(sys.argv[1])):
             run = client.submit([caravel.task(os.urandom).bind(6_000_000) for _ in range(8)])
-            run.wait(8 if index else 60)  # The first run also waits for the workers' start.
+            run.wait(8 if index else None)  # The first run also waits for the workers' start.
             print(run.id)
     except caravel.CaravelError as error:
         print(repr(error), file=sys.stderr)
@@ -45,7 +45,9 @@ def mount_disk(path):
 def fill_disks(cluster):
     environment = {**os.environ, "CARAVEL_CLUSTER": str(cluster.cluster_file)}
     command = [cluster.python, "-c", CLIENT_SOURCE, "2" if IS_CONTROL else "100"]
-    result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=180)
+    result = subprocess.run(
+        command, env=environment, capture_output=True, text=True, timeout=2 * HANG_TIMEOUT_S
+    )
     print(f"completed_run_count={len(result.stdout.split())}; {result.stderr}")
     return result.stdout.split()
 
@@ -73,7 +75,7 @@ def restart_local_cluster(cluster):
     mount_disk(cluster.directory)
     arguments = ["up", "--workers", 4, "--slots", 2, "--memory-limit", "256MiB"]
     cluster.start_process("up", *arguments)
-    wait_until(lambda: "is ready" in cluster.read_output("up"), 60, "a ready cluster")
+    wait_until(lambda: "is ready" in cluster.read_output("up"), description="a ready cluster")
     run_ids = fill_disks(cluster)
     cluster.run_command("down")
     cluster.start_process("up", *arguments)
@@ -92,7 +94,9 @@ def main():
         if not any(exit_codes):
             cluster.wait_until_healthy()
             if "up" in cluster.processes:
-                wait_until(lambda: "is ready" in cluster.read_output("up"), 60, "a ready cluster")
+                wait_until(
+                    lambda: "is ready" in cluster.read_output("up"), description="a ready cluster"
+                )
         cluster.stop_nodes()
         for path in [cluster.directory, *cluster.root.glob("*/store-0-?")]:
             if path.is_mount():

@@ -17,7 +17,7 @@ from pathlib import Path
 
 import psutil
 from _namespaces import enter_namespaces
-from _support import IS_CONTROL, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, describe_call, report_outcome
 
 import caravel
 
@@ -39,9 +39,11 @@ def main():
             with contextlib.suppress(OSError):  # ENOSPC, if a node has logged since the mount.
                 (log_directory / "filler").write_bytes(bytes(1 << 20))
         client = stack.enter_context(caravel.connect(cluster_file))
-        assert client.submit(caravel.task(abs).bind(-1)).result(60) == 1
+        assert client.submit(caravel.task(abs).bind(-1)).result(HANG_TIMEOUT_S) == 1
         os.kill(find_worker().pid, signal.SIGKILL)
-        outcome = describe_call(lambda: client.submit(caravel.task(abs).bind(-2)).result(40))
+        outcome = describe_call(
+            lambda: client.submit(caravel.task(abs).bind(-2)).result(HANG_TIMEOUT_S)
+        )
     return report_outcome("result=2", outcome)
 
 

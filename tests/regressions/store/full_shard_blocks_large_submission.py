@@ -14,7 +14,7 @@ import subprocess
 import sys
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -52,7 +52,9 @@ def add_shard(cluster):
     for replica_index in range(3):
         cluster.start_replica(1, replica_index)
     arguments = ["shard", "add", "--shard", 1]
-    wait_until(lambda: not cluster.run_command(*arguments, check=False).returncode, 60, "the shard")
+    wait_until(
+        lambda: not cluster.run_command(*arguments, check=False).returncode, description="the shard"
+    )
 
 
 def submit_run(cluster):
@@ -60,7 +62,9 @@ def submit_run(cluster):
     with caravel.connect(cluster.cluster_file) as client:
         try:
             node = caravel.task(len).bind(os.urandom(LITERAL_SIZE))
-            assert client.submit(node, timeout=60).result(60) == LITERAL_SIZE
+            assert (
+                client.submit(node, timeout=HANG_TIMEOUT_S).result(HANG_TIMEOUT_S) == LITERAL_SIZE
+            )
         except (caravel.ClusterUnavailableError, caravel.ClusterOverloadedError) as error:
             return f"{error!r:.300}"
 

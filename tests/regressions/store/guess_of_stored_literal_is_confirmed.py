@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import os
 
-from _support import IS_CONTROL, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict
 from _users import issue_user_file, start_multi_user_cluster
 
 import caravel
@@ -31,7 +31,7 @@ def main():
         start_multi_user_cluster() as (cluster, directory),
         caravel.connect(issue_user_file(cluster, directory, "ada")) as ada,
     ):
-        assert ada.submit(caravel.task(len).bind(literal)).result(60) == len(literal)
+        assert ada.submit(caravel.task(len).bind(literal)).result(HANG_TIMEOUT_S) == len(literal)
         guess = caravel.task(len).bind(literal[::-1] if IS_CONTROL else literal)
         [blob_id] = compile_outputs(guess).plan.literal_blob_ids
         config = load_cluster_config(issue_user_file(cluster, directory, "bob"))

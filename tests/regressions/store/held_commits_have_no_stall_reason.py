@@ -61,7 +61,7 @@ def main():
         (directory := cluster.root / "gates").mkdir()
         with caravel.connect(cluster.cluster_file) as client:
             run = client.submit(wait_for_gate.bind(str(directory)))
-            wait_until((directory / "has_started").exists, 60, "the task's start")
+            wait_until((directory / "has_started").exists, description="the task's start")
             for machine in [] if IS_CONTROL else machines:
                 fill_disk(machine.replica_directory)
             time.sleep(2)

@@ -10,11 +10,9 @@ import tempfile
 import time
 
 from _nodes import describe_shards, get_leader, list_replicas
-from _support import IS_CONTROL, exit_with_verdict, log_message, poll_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, log_message, poll_until
 
 import caravel
-
-READ_TIMEOUT_S = 20
 
 
 @caravel.task
@@ -38,18 +36,18 @@ def main():
         cluster.connect() as client,
     ):
         run = client.submit(echo.bind(42))
-        assert run.wait(60) == "completed"
+        assert run.wait(HANG_TIMEOUT_S) == "completed"
         time.sleep(2)  # The history is written every 0.5 s.
         node = get_leader(cluster)
         if IS_CONTROL:
             node = next(node for node in list_replicas(cluster) if not node.is_leader)
         os.truncate(node.directory / "history.sqlite-wal", 0)
-        is_readable = poll_until(read_result, READ_TIMEOUT_S)
+        is_readable = poll_until(read_result, HANG_TIMEOUT_S)
         log_message(
             f"truncated the file of {node.name}; caravel shard:\n{describe_shards(cluster)}"
         )
     exit_with_verdict(
-        f"the result within {READ_TIMEOUT_S} s",
+        f"the result within {HANG_TIMEOUT_S} s",
         "the result" if is_readable else f"{len(errors)} times {errors[-1]}",
         is_readable,
     )

@@ -29,7 +29,7 @@ from _nodes import (
     restart_dead_replicas,
     stop_node,
 )
-from _support import IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, log_message, poll_until
 
 import caravel
 
@@ -70,13 +70,15 @@ def is_shard_healthy(cluster):
 def create_store(directory):
     with open_cluster(directory) as cluster, cluster.connect() as client:
         for marker in MARKERS:
-            client.submit(echo.bind(marker)).wait(60)
+            client.submit(echo.bind(marker)).wait(HANG_TIMEOUT_S)
         run = client.submit(echo.bind(42))
-        assert run.result(60) == 42
+        assert run.result(HANG_TIMEOUT_S) == 42
         (directory / "run_id").write_text(run.id)
         paths = [node.directory / "history.sqlite" for node in list_replicas(cluster)]
         while min(path.stat().st_size for path in paths) < 140 * MIB:
-            assert client.submit(generate_bytes.map(range(1000))).wait(60) == "completed"
+            assert (
+                client.submit(generate_bytes.map(range(1000))).wait(HANG_TIMEOUT_S) == "completed"
+            )
         if HAS_TWO_FAULTS:
             for node, marker in zip(list_replicas(cluster), MARKERS, strict=False):
                 invert_marker_byte(node, marker)
@@ -88,12 +90,12 @@ def create_store(directory):
                 stop_node(cluster, node.name)
                 shutil.rmtree(node.directory)
                 cluster.restart_node(node.name)
-                assert poll_until(lambda: is_shard_healthy(cluster), 90), describe_shards(cluster)
+                assert poll_until(lambda: is_shard_healthy(cluster)), describe_shards(cluster)
 
 
 def read_result(client, run_id):
     try:
-        return client.get_run(run_id, timeout=20).result(timeout=20)
+        return client.get_run(run_id, timeout=HANG_TIMEOUT_S).result(timeout=HANG_TIMEOUT_S)
     except caravel.CaravelError as error:
         return type(error).__name__
 

@@ -19,7 +19,13 @@ import time
 
 import psutil
 from _nodes import get_replica_states, list_replicas_by_role
-from _support import IS_CONTROL, describe_call, report_outcome, start_cluster_with_client
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    describe_call,
+    report_outcome,
+    start_cluster_with_client,
+)
 
 import caravel
 
@@ -51,16 +57,20 @@ def main():
     with start_cluster_with_client(workers=1) as (cluster, client, _):
         runs = [client.submit(create_tile.map(range(400))) for _ in range(5)]
         for run in runs:
-            run.wait(60)
+            run.wait(HANG_TIMEOUT_S)
             time.sleep(1)
-            run.result(60)
+            run.result(HANG_TIMEOUT_S)
         with block_disk_threads(list_replicas_by_role(cluster)[IS_CONTROL].pid):
             if "--idle" not in sys.argv:
-                assert client.submit(caravel.task(abs).bind(-1)).result(60) == 1
+                assert client.submit(caravel.task(abs).bind(-1)).result(HANG_TIMEOUT_S) == 1
             if HANGS_READS:
-                outcome = describe_call(lambda: len(client.get_run(runs[0].id).result(30)))
+                outcome = describe_call(
+                    lambda: len(client.get_run(runs[0].id).result(HANG_TIMEOUT_S))
+                )
             else:
-                outcome = describe_call(lambda: client.list_usage(timeout=30)[0].task_count - 1601)
+                outcome = describe_call(
+                    lambda: client.list_usage(timeout=HANG_TIMEOUT_S)[0].task_count - 1601
+                )
             leader_names = [node.name for node in cluster.list_nodes() if node.is_leader]
             print(f"{leader_names=} states={get_replica_states(cluster)}")
     return report_outcome("result=400", outcome)

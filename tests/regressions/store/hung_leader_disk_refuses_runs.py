@@ -12,7 +12,13 @@ import sys
 
 from _namespaces import delay_system_calls
 from _nodes import get_replica_states, list_replicas_by_role
-from _support import IS_CONTROL, describe_call, report_outcome, start_cluster_with_client
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    describe_call,
+    report_outcome,
+    start_cluster_with_client,
+)
 
 import caravel
 
@@ -22,11 +28,11 @@ measure_argument = caravel.task(len)
 def submit_runs(client):
     for index in range(100):
         nodes = [measure_argument.bind(os.urandom(900)) for _ in range(4000)]
-        run = client.submit(nodes, timeout=20)
+        run = client.submit(nodes, timeout=HANG_TIMEOUT_S)
         run.cancel()  # A completed run has the same effect, and takes longer.
         if index % 10 == 0:
             print(f"run_count={index + 1}", flush=True)
-    return client.submit(measure_argument.bind("a"), timeout=20).result(20)
+    return client.submit(measure_argument.bind("a"), timeout=HANG_TIMEOUT_S).result(HANG_TIMEOUT_S)
 
 
 def main():

@@ -14,7 +14,13 @@ import time
 
 from _namespaces import delay_system_calls
 from _nodes import get_replica_states, list_replicas_by_role
-from _support import IS_CONTROL, describe_call, report_outcome, start_cluster_with_client
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    describe_call,
+    report_outcome,
+    start_cluster_with_client,
+)
 
 import caravel
 
@@ -24,7 +30,7 @@ def main():
         _, hung, other = list_replicas_by_role(cluster)
         with contextlib.nullcontext() if IS_CONTROL else delay_system_calls(hung.pid):
             for index in range(10):
-                client.submit(caravel.task(abs).bind(index)).result(30)
+                client.submit(caravel.task(abs).bind(index)).result(HANG_TIMEOUT_S)
                 time.sleep(1)
             states = get_replica_states(cluster)
             print(f"hung={hung.name} {states=}")
@@ -33,7 +39,9 @@ def main():
             os.kill(other.pid, signal.SIGTERM)
             time.sleep(2)
             node = caravel.task(abs).bind(-1)
-            outcome = describe_call(lambda: client.submit(node, timeout=10).result(10))
+            outcome = describe_call(
+                lambda: client.submit(node, timeout=HANG_TIMEOUT_S).result(HANG_TIMEOUT_S)
+            )
             print(f"after the stop of {other.name}: states={get_replica_states(cluster)}")
     return report_outcome("result=1", outcome)
 

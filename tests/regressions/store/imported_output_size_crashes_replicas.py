@@ -9,7 +9,7 @@ import contextlib
 import time
 
 from _nodes import list_dead_nodes
-from _support import IS_CONTROL, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict
 from _users import issue_user_file, start_multi_user_cluster
 
 import caravel
@@ -24,12 +24,12 @@ def create_tile(index):
 
 def submit_outputs(client):
     run = client.submit(create_tile.map(range(OUTPUT_COUNT)))
-    run.wait(timeout=60)
+    run.wait(timeout=HANG_TIMEOUT_S)
     nodes = [run.get_output(index) for index in range(OUTPUT_COUNT)]
     for node in [] if IS_CONTROL else nodes:
         node.source.output.reference.size = 1 << 60
     with contextlib.suppress(caravel.CaravelError):
-        client.submit(nodes, timeout=10)
+        client.submit(nodes, timeout=HANG_TIMEOUT_S)
 
 
 def main():
@@ -39,7 +39,7 @@ def main():
         caravel.connect(issue_user_file(cluster, directory, "bob")) as bob,
     ):
         confirmed_run = bob.submit(caravel.task(abs).bind(-1))
-        assert confirmed_run.result(timeout=60) == 1
+        assert confirmed_run.result(timeout=HANG_TIMEOUT_S) == 1
         submit_outputs(ada)
         dead_names = []
         for _ in range(3):
@@ -49,7 +49,7 @@ def main():
                 with contextlib.suppress(caravel.NodeStartError):
                     cluster.restart_node(name)
         try:
-            result = confirmed_run.result(timeout=10)
+            result = confirmed_run.result(timeout=HANG_TIMEOUT_S)
         except caravel.CaravelError as error:
             result = type(error).__name__
     exit_with_verdict(

@@ -11,7 +11,7 @@ import sys
 import numpy as np
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, describe_call, report_outcome
 
 import caravel
 
@@ -39,7 +39,7 @@ def main():
     ):
         maxima = find_maximum.map(load_tile.map(range(TILE_COUNT)))
         run = client.submit(caravel.task(sum).bind(maxima))
-        outcome = describe_call(lambda: run.result(50))
+        outcome = describe_call(lambda: run.result(HANG_TIMEOUT_S))
         print(f"free_mib={list_free_mib(disks)} stall_reason={run.get_info().stall_reason}")
         print(
             "another run:",

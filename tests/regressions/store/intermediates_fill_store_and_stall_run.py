@@ -15,7 +15,7 @@ from pathlib import Path
 
 import numpy as np
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, describe_call, report_outcome
 from affine import Affine
 
 import caravel
@@ -50,7 +50,7 @@ def main():
             ):
                 maxima = find_maximum.map(load_tile.map(range(TILE_COUNT)))
                 run = client.submit(caravel.task(sum).bind(maxima))
-                outcome = describe_call(lambda: run.result(120))
+                outcome = describe_call(lambda: run.result(HANG_TIMEOUT_S))
                 print(f"used_mib={shutil.disk_usage(path).used >> 20}", run.get_info().stall_reason)
         finally:
             subprocess.run(["umount", "--lazy", path], check=True)

@@ -12,7 +12,7 @@ import sys
 import time
 
 from _remote_machine import STORE_HOST, run_command, start_machines
-from _support import IS_CONTROL, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, describe_call, report_outcome
 
 import caravel
 
@@ -21,12 +21,12 @@ CLIENT_COUNT = 5  # Each prefers a random pair of replicas.
 
 def submit_run(client, index):
     literal = bytes([index]) * 2_000_000
-    return client.submit(caravel.task(len).bind(literal), timeout=30)
+    return client.submit(caravel.task(len).bind(literal), timeout=HANG_TIMEOUT_S)
 
 
 def submit_from_new_client(cluster_file, index):
     with caravel.connect(cluster_file) as client:
-        print(describe_call(lambda: submit_run(client, int(index)).result(30)))
+        print(describe_call(lambda: submit_run(client, int(index)).result(HANG_TIMEOUT_S)))
 
 
 def main():
@@ -40,7 +40,7 @@ def main():
         run_command("nft", "-f", "-", input=f"table inet partition {{\n{chain}\n}}\n")
         for index in range(CLIENT_COUNT):
             run = submit_run(client, index)
-            run.result(30)
+            run.result(HANG_TIMEOUT_S)
             run.delete()
             time.sleep(2)
             command = [*machines.remote_prefix, sys.executable, __file__, "--submit"]

@@ -8,7 +8,7 @@ within the documented limits. With --control the tasks write nothing.
 import asyncio
 import os
 
-from _support import IS_CONTROL, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict
 from _users import issue_user_file, run_command, start_dashboard, start_multi_user_cluster
 
 import caravel
@@ -27,7 +27,7 @@ async def submit_runs(cluster_file):
     async with caravel.connect_async(cluster_file) as client:
         for _ in range(RUN_COUNT // 50):
             runs = await asyncio.gather(*(client.submit(node, shared=True) for _ in range(50)))
-            await asyncio.gather(*(run.wait(timeout=120) for run in runs))
+            await asyncio.gather(*(run.wait(timeout=HANG_TIMEOUT_S) for run in runs))
 
 
 def main():
@@ -37,7 +37,7 @@ def main():
         errors = {}
         with caravel.connect(bob_file) as bob:
             try:
-                assert len(bob.list_runs(None)) == RUN_COUNT
+                assert len(bob.list_runs(None, timeout=HANG_TIMEOUT_S)) == RUN_COUNT
             except caravel.CaravelError as error:
                 errors["list_runs(None) of another user"] = str(error)
         with start_dashboard(cluster.cluster_file) as get_response:

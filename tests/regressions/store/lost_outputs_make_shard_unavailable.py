@@ -52,7 +52,7 @@ def main():
         cluster.connect("first") as client,
     ):
         client.submit(merge_statistics.bind(compute_statistics.map(range(TASK_COUNT)), directory))
-        wait_until(Path(directory, "join_started").exists, timeout_s=300)
+        wait_until(Path(directory, "join_started").exists, 1200)
         cluster.restart_node("worker-0")  # SIGKILL, then a new process.
         Path(directory, "gate").touch()
         time.sleep(5)

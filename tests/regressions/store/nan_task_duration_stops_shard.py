@@ -8,12 +8,10 @@ import math
 import time
 
 from _nodes import get_leader
-from _support import IS_CONTROL, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict
 from _users import issue_user_file, start_multi_user_cluster
 
 import caravel
-
-TIMEOUT_S = 15
 
 
 @caravel.task
@@ -25,7 +23,7 @@ def install_fake_clock(value):
 def submit_probe(client):
     try:
         nodes = caravel.task(abs).map([-1, -2, -3, -4])
-        return client.submit(nodes, timeout=TIMEOUT_S).result(timeout=TIMEOUT_S)
+        return client.submit(nodes, timeout=HANG_TIMEOUT_S).result(timeout=HANG_TIMEOUT_S)
     except caravel.CaravelError as error:
         return type(error).__name__
 

@@ -14,7 +14,7 @@ import sys
 
 from _bucket import serve_bucket
 from _deployment import Cluster, read_config, write_config
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -25,7 +25,7 @@ RUN_COUNT = 12
 def save_outputs(cluster, run_count):
     with caravel.connect(cluster.cluster_file) as client:
         runs = [client.submit(caravel.task(os.urandom).bind(OUTPUT_SIZE)) for _ in range(run_count)]
-        return {run.id: run.result(120) for run in runs}
+        return {run.id: run.result(HANG_TIMEOUT_S) for run in runs}
 
 
 def restart_replicas(cluster, cluster_file):
@@ -38,7 +38,10 @@ def restart_replicas(cluster, cluster_file):
 def read_outputs(cluster, outputs):
     with caravel.connect(cluster.cluster_file) as client:
         try:
-            assert all(client.get_run(run_id).result(30) == outputs[run_id] for run_id in outputs)
+            assert all(
+                client.get_run(run_id).result(HANG_TIMEOUT_S) == outputs[run_id]
+                for run_id in outputs
+            )
         except caravel.ClusterUnavailableError as error:
             return str(error)
     return "readable outputs"

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from _bucket import serve_bucket
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -33,7 +33,7 @@ def create_bytes(size):
 def read_outcome(client, run_id):
     run = client.get_run(run_id)
     try:
-        assert len(run.result(30)) == OUTPUT_SIZE
+        assert len(run.result(HANG_TIMEOUT_S)) == OUTPUT_SIZE
         return f"{run.get_status()} and readable"
     except caravel.CaravelError as error:
         print(f"{type(error).__name__}: {error}"[:400])
@@ -60,7 +60,8 @@ def main():
         cluster.wait_until_healthy()
         cluster.start_replica(1, 2, retired_file, name="store-retired")
         wait_until(
-            lambda: "ready" in cluster.read_output("store-retired"), 30, "the retired replica"
+            lambda: "ready" in cluster.read_output("store-retired"),
+            description="the retired replica",
         )
 
         wrong_address = cluster.allocate_addresses(1)[0] if IS_CONTROL else shards[1][2]
@@ -76,7 +77,7 @@ def main():
                 for index in range(RUN_COUNT)
             ]
             for run in runs:
-                run.wait(30)
+                run.wait(HANG_TIMEOUT_S)
         print(cluster.run_command("shard", check=False).stdout)
 
         cluster.run_command(

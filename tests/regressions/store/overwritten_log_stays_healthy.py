@@ -48,11 +48,12 @@ with start_cluster_with_directory() as (cluster, _), cluster.connect() as client
         for path in paths:
             damage_file(path)
         time.sleep(10)  # The state must last.
+        poll_until(lambda: get_replica_states(cluster)[node.name] == "unverified")
         states[kind] = get_replica_states(cluster)[node.name]
         if states[kind] != "down":
             kill_node(cluster, node, signal.SIGTERM)
         cluster.restart_node(node.name)
-        poll_until(lambda: get_replica_states(cluster)[node.name] in ("leader", "follower"), 10)
+        poll_until(lambda: get_replica_states(cluster)[node.name] in ("leader", "follower"))
         for line in (cluster.directory / "logs" / f"{node.name}.log").read_text().splitlines():
             if line.startswith("{") and "unverified" in (message := json.loads(line)["message"]):
                 print("log:", message[:250])

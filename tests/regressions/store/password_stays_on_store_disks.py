@@ -7,10 +7,9 @@ With --control the variable is not sent.
 
 import os
 import sys
-import time
 
 from _live_files import glob_paths, read_files
-from _support import IS_CONTROL, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, poll_until
 from _users import start_multi_user_cluster
 
 import caravel
@@ -26,12 +25,10 @@ def main():
     variables = {} if IS_CONTROL else {"CATALOG_PASSWORD": password}
     with start_multi_user_cluster() as (cluster, _), cluster.connect() as client:
         run = client.submit(caravel.task(abs).bind(-1), environment_variables=variables)
-        assert run.result(60) == 1
+        assert run.result(HANG_TIMEOUT_S) == 1
         if "deleted" in sys.argv:
             run.delete()
-            deadline = time.monotonic() + 30
-            while list_file_names(cluster.directory, password) and time.monotonic() < deadline:
-                time.sleep(0.2)
+            poll_until(lambda: not list_file_names(cluster.directory, password), interval_s=0.2)
         cluster.close()
         names = list_file_names(cluster.directory, password)
     exit_with_verdict("no file has the password", sorted(names) or "none has it", not names)

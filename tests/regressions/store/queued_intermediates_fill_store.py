@@ -15,7 +15,7 @@ import psutil
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
 from _nodes import list_replicas_by_role
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, describe_call, report_outcome
 
 import caravel
 
@@ -49,7 +49,7 @@ def main():
         time.sleep(PAUSE_S)
         for process in blob_processes:
             process.resume()
-        outcome = describe_call(lambda: run.result(60))
+        outcome = describe_call(lambda: run.result(HANG_TIMEOUT_S))
         print(f"free_mib={list_free_mib(disks)} stall_reason={run.get_info().stall_reason}")
     return report_outcome(f"result={TILE_COUNT // 2}", outcome)
 

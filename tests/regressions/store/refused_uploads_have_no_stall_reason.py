@@ -10,10 +10,9 @@ outputs have filled never gets that far.
 import os
 import shutil
 import sys
-import time
 
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
-from _support import IS_CONTROL, MIB, report_outcome, wait_until
+from _support import IS_CONTROL, MIB, poll_until, report_outcome, wait_until
 
 import caravel
 
@@ -38,11 +37,9 @@ def main():
         for disk in disks if IS_CONTROL else ():
             with open(disk / "filler", "wb") as file:
                 os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - 10 * MIB)
-        deadline = time.monotonic() + 30
-        while "space" not in str(reason := run.get_info().stall_reason):
-            if time.monotonic() > deadline:
-                break
-            time.sleep(0.5)
+        reason = poll_until(
+            lambda: "space" in str(text := run.get_info().stall_reason) and text, interval_s=0.5
+        )
         print(f"free_mib={list_free_mib(disks)} committed_count={run.get_info().committed_count}")
     expected = "a stall reason that names the disk space"
     return report_outcome(expected, expected if "space" in str(reason) else f"{reason=}")

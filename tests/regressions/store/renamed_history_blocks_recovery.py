@@ -17,7 +17,7 @@ import time
 
 from _deployment import Cluster
 from _store_machines import Machine
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -40,7 +40,9 @@ def start_machines(cluster):
 
 def fill_history(client, path):
     while path.stat().st_size < HISTORY_SIZE:
-        client.submit([caravel.task(os.urandom).bind(3600) for _ in range(500)]).wait(60)
+        client.submit([caravel.task(os.urandom).bind(3600) for _ in range(500)]).wait(
+            HANG_TIMEOUT_S
+        )
 
 
 def main():
@@ -58,7 +60,7 @@ def main():
             path.write_bytes(data)
         machines[2].start_replica()
         with contextlib.suppress(TimeoutError):
-            wait_until(cluster.is_healthy, 40, "healthy replicas")
+            wait_until(cluster.is_healthy, description="healthy replicas")
         got = [row["state"] for row in cluster.list_replicas()]
         print(cluster.run_command("shard", check=False).stdout)
         cluster.stop_nodes()

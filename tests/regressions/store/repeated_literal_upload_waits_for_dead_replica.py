@@ -2,7 +2,7 @@
 """With one replica down, submissions of one literal wait 4 s, 32 s and then fail.
 
 One follower is killed. A second process deletes each run that it has completed, so GC epochs
-advance. A client submits runs with the same literal of 100 kB. None may take over 20 s.
+advance. A client submits runs with the same literal of 100 kB. None may take over 30 s.
 With --control, each run has another literal.
 """
 
@@ -17,7 +17,7 @@ import caravel
 
 IS_CONTROL = "--control" in sys.argv
 DURATION_S = 70
-MAX_SUBMIT_DURATION_S = 20
+MAX_SUBMIT_DURATION_S = 30  # With the bug, a timer alone takes 32 s on any machine.
 
 
 @caravel.task
@@ -34,7 +34,7 @@ def delete_runs_continuously(cluster_file):
     with caravel.connect(cluster_file) as client:
         while True:
             run = client.submit(generate_bytes.map(range(20)))
-            run.wait(60)
+            run.wait()
             run.delete()
 
 

@@ -14,14 +14,14 @@ import msgspec
 from _deployment import Cluster, read_config, write_config
 from _object_storage import S3Server
 from _store_machines import start_machines
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
 
 def is_readable(run):
     try:
-        return len(run.result(5)) == 100_000
+        return len(run.result(HANG_TIMEOUT_S)) == 100_000
     except caravel.CaravelError:
         return False
 
@@ -45,7 +45,7 @@ with Cluster() as cluster, S3Server(cluster.root / "s3") as server:
     cluster.start_worker()
     with caravel.connect(cluster.cluster_file) as client, ThreadPoolExecutor(30) as pool:
         runs = [client.submit(caravel.task(os.urandom).bind(100_000)) for _ in range(30)]
-        assert all(run.wait(60) == "completed" for run in runs)
+        assert all(run.wait(HANG_TIMEOUT_S) == "completed" for run in runs)
         restart_replica(cluster, machines[0], "production")
         cluster.wait_until_healthy()
         readable_count = sum(pool.map(is_readable, runs))

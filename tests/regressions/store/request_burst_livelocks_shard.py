@@ -10,7 +10,7 @@ import collections
 import multiprocessing
 import time
 
-from _support import IS_CONTROL, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict
 from _users import issue_user_file, start_multi_user_cluster
 
 import caravel
@@ -46,7 +46,7 @@ def main():
         ada_file, bob_file = (issue_user_file(cluster, directory, name) for name in ("ada", "bob"))
         with caravel.connect(ada_file) as ada:
             run = ada.submit(caravel.task(abs).bind(-1))
-            run.wait(timeout=60)
+            run.wait(timeout=HANG_TIMEOUT_S)
         process = context.Process(target=measure_latency, args=(bob_file, max_latency_s))
         process.start()
         try:

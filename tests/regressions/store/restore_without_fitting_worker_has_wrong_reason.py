@@ -38,7 +38,7 @@ def main():
         wait_until((directory / ("a" if IS_CONTROL else "b")).exists)
         cluster.add_worker(slots=1)
         os.kill(large_worker.pid, signal.SIGKILL)
-        poll_until(lambda: expected in str(run.get_info().stall_reason), 10)
+        poll_until(lambda: expected in str(run.get_info().stall_reason))
         time.sleep(5)  # The reason must last.
         reason = run.get_info().stall_reason
     return report_outcome(expected, expected if expected in str(reason) else reason)

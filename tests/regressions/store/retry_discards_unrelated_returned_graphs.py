@@ -11,6 +11,7 @@ import uuid
 
 from _nodes import kill_workers
 from _support import (
+    HANG_TIMEOUT_S,
     IS_CONTROL,
     block_first_execution,
     count_lines,
@@ -61,9 +62,9 @@ def main():
         assert path == ("order",)
         wait_until((directory / "started").exists)
         kill_workers(cluster)
-        assert run.get_partial_result(60)["order"] == order_id
+        assert run.get_partial_result(HANG_TIMEOUT_S)["order"] == order_id
         assert run.get_info().failure.failure.type_name == "DigestMismatch"
-        new_order_id = run.retry().result(60)["order"]
+        new_order_id = run.retry().result(HANG_TIMEOUT_S)["order"]
         execution_count = count_lines(directory / "orders")
     return report_outcome(
         f"{order_id=} execution_count=1", f"order_id={new_order_id!r} {execution_count=}"

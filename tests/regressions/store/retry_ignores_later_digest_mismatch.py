@@ -10,6 +10,7 @@ import sys
 
 from _nodes import kill_workers
 from _support import (
+    HANG_TIMEOUT_S,
     IS_CONTROL,
     block_first_execution,
     report_outcome,
@@ -55,7 +56,7 @@ def main():
         )
         kill_workers(cluster)
         for retry_count in range(RETRY_COUNT + 1):
-            value = run.get_partial_result(60)[0]
+            value = run.get_partial_result(HANG_TIMEOUT_S)[0]
             print(
                 f"{retry_count=} {value=}",
                 [(item.task_name, item.failure.type_name) for item in run.list_failures()],

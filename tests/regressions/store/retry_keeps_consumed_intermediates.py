@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, describe_call, report_outcome
 
 import caravel
 
@@ -58,12 +58,12 @@ def main():
         scale = read_scale.bind(path, count_pixels.map(load_tile.map(range(SAMPLE_COUNT))))
         run = client.submit(maps := [render_map.bind(index, scale) for index in range(MAP_COUNT)])
         if not IS_CONTROL:
-            assert run.wait(120).value == "failed"
+            assert run.wait(HANG_TIMEOUT_S).value == "failed"
             path.write_text("1")
             failed_run = run
             run = client.submit(maps, reuse=run) if "--reuse" in sys.argv else run.retry()
             failed_run.delete()
-        outcome = describe_call(lambda: run.wait(60).value)
+        outcome = describe_call(lambda: run.wait(HANG_TIMEOUT_S).value)
         print(f"free_mib={list_free_mib(disks)} stall_reason={run.get_info().stall_reason}")
     return report_outcome("result='completed'", outcome)
 

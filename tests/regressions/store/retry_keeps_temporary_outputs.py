@@ -9,7 +9,14 @@ import sys
 import numpy as np
 from _live_files import glob_paths, sum_file_sizes
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, poll_until, report_outcome, start_cluster_with_client
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    MIB,
+    poll_until,
+    report_outcome,
+    start_cluster_with_client,
+)
 
 import caravel
 
@@ -34,12 +41,12 @@ def main():
         if IS_CONTROL:
             (directory / "gate").touch()
         run = client.submit(sum_maxima.bind(load_tile.map(range(10)), directory / "gate"))
-        if run.wait(60) == "failed":
+        if run.wait(HANG_TIMEOUT_S) == "failed":
             (directory / "gate").touch()
             failed_run, run = run, run.retry()
             failed_run.delete()
-        assert run.result(60) == 45
-        poll_until(lambda: not measure_stored_mib(directory), 8)
+        assert run.result(HANG_TIMEOUT_S) == 45
+        poll_until(lambda: not measure_stored_mib(directory))
         stored_mib = measure_stored_mib(directory)
     return report_outcome("stored_mib=0", f"{stored_mib=}")
 

@@ -9,7 +9,7 @@ import sys
 
 import numpy as np
 from _stored_values import StoredValue
-from _support import IS_CONTROL, report_outcome, start_cluster_with_client
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, start_cluster_with_client
 
 import caravel
 
@@ -29,12 +29,12 @@ def sum_tile(tile, marker_path):
 def main():
     with start_cluster_with_client(workers=1) as (_, client, directory):
         source_run = client.submit(load_tile.bind(not IS_CONTROL))
-        source_run.wait(60)
+        source_run.wait(HANG_TIMEOUT_S)
         failed_run = client.submit(sum_tile.bind(source_run.get_output(), directory / "marker"))
-        assert failed_run.wait(60) == "failed"
+        assert failed_run.wait(HANG_TIMEOUT_S) == "failed"
         (directory / "marker").touch()
         retry = failed_run.retry()
-        expected = retry.result(60)
+        expected = retry.result(HANG_TIMEOUT_S)
         source_run.delete()
         failed_run.delete()
         tasks = {task.name: task for task in retry.list_tasks()}

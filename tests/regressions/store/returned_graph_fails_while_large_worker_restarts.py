@@ -10,7 +10,14 @@ import signal
 import sys
 import time
 
-from _support import IS_CONTROL, describe_run, report_outcome, start_cluster_with_client, wait_until
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    describe_run,
+    report_outcome,
+    start_cluster_with_client,
+    wait_until,
+)
 
 import caravel
 
@@ -32,7 +39,7 @@ def plan_training(start_path):
 def main():
     with start_cluster_with_client(workers=1, slots=2, shards=1) as (cluster, client, directory):
         large_worker = cluster.add_worker(slots=4)
-        assert client.submit(train_model.bind(1)).result(60) == 2
+        assert client.submit(train_model.bind(1)).result(HANG_TIMEOUT_S) == 2
         run = client.submit(plan_training.bind(directory / "start"))
         wait_until(run.list_running_tasks)
         os.kill(large_worker.pid, signal.SIGKILL)
@@ -43,7 +50,7 @@ def main():
         (directory / "start").touch()
         time.sleep(2)
         cluster.restart_node(large_worker.name)
-        outcome = describe_run(run, 60)
+        outcome = describe_run(run, HANG_TIMEOUT_S)
     return report_outcome("result=42", outcome)
 
 

@@ -8,7 +8,7 @@ chains directly, and admission stops that user at half of the capacity.
 import contextlib
 import time
 
-from _support import IS_CONTROL, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict
 from _users import issue_user_file, start_multi_user_cluster
 
 import caravel
@@ -42,12 +42,15 @@ def main():
                 runs.append(ada.submit(node, timeout=15))
         deadline = time.monotonic() + 120
         while time.monotonic() < deadline and any(
-            info.task_count == 1 and not info.status.is_final for info in ada.list_runs()
+            info.task_count == 1 and not info.status.is_final
+            for info in ada.list_runs(timeout=HANG_TIMEOUT_S)
         ):
             time.sleep(1)
-        task_count = sum(info.task_count for info in ada.list_runs())
+        task_count = sum(info.task_count for info in ada.list_runs(timeout=HANG_TIMEOUT_S))
         try:
-            result = bob.submit(caravel.task(abs).bind(-1), timeout=20).result(timeout=30)
+            result = bob.submit(caravel.task(abs).bind(-1), timeout=HANG_TIMEOUT_S).result(
+                timeout=HANG_TIMEOUT_S
+            )
         except caravel.CaravelError as error:
             result = type(error).__name__
     exit_with_verdict(

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, report_outcome, wait_until
 
 import caravel
 
@@ -44,12 +44,14 @@ def main():
         (path := Path(directory, "scale")).write_text("invalid")
         scale = read_scale.bind(path, count_pixels.map(load_tile.map(range(25))))
         failed_run = client.submit(scale)
-        assert failed_run.wait(120).value == "failed"
+        assert failed_run.wait(HANG_TIMEOUT_S).value == "failed"
         path.write_text("1")
-        (failed_run.retry() if IS_CONTROL else client.submit(scale, reuse=failed_run)).result(120)
+        (failed_run.retry() if IS_CONTROL else client.submit(scale, reuse=failed_run)).result(
+            HANG_TIMEOUT_S
+        )
         failed_run.delete()
         with contextlib.suppress(TimeoutError):
-            wait_until(lambda: min(list_free_mib(disks)) > 1000, 45)
+            wait_until(lambda: min(list_free_mib(disks)) > 1000)
         print(f"free_mib={(free_mib := list_free_mib(disks))}")
     return report_outcome("is_released=True", f"is_released={min(free_mib) > 1000}")
 

@@ -12,7 +12,6 @@ history has no room, and without a history no snapshot shortens the log.
 --040: run release 0.4.0.
 """
 
-import contextlib
 import os
 import shutil
 import subprocess
@@ -21,11 +20,12 @@ import time
 
 from _deployment import Cluster
 from _store_machines import Machine
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, poll_until, report_outcome
 
 import caravel
 
 DISK_SIZE_MB = 200
+HOLD_DURATION_S = 10
 RUN_COUNT = 15 if IS_CONTROL else 28
 
 
@@ -40,13 +40,33 @@ def mount_disk(cluster, machine):
 
 def delete_completed_runs(runs):
     """Each deletion makes room for the runs that wait."""
-    remaining_runs, deadline = list(runs), time.monotonic() + 120
-    while remaining_runs and time.monotonic() < deadline:
-        for run in [run for run in remaining_runs if run.get_info().status == "completed"]:
+    remaining_runs = list(runs)
+
+    def delete_runs():
+        for run in [x for x in remaining_runs if x.get_info(HANG_TIMEOUT_S).status == "completed"]:
             run.delete()
             remaining_runs.remove(run)
-        time.sleep(0.5)
+        return not remaining_runs
+
+    poll_until(delete_runs, interval_s=0.5, get_progress=lambda: len(remaining_runs))
     return len(runs) - len(remaining_runs)
+
+
+def wait_for_full_disks(client):
+    """A replica that stops while commits continue would need a snapshot, which does not fit."""
+
+    def get_progress():
+        return sum(info.committed_count for info in client.list_runs())
+
+    def are_commits_held():
+        progress = get_progress()
+        reasons = [info.stall_reason for info in client.list_runs() if not info.status.is_final]
+        if not any("disk" in str(reason) for reason in reasons):
+            return not reasons
+        time.sleep(HOLD_DURATION_S)
+        return progress == get_progress()
+
+    assert poll_until(are_commits_held, interval_s=0.5, get_progress=get_progress)
 
 
 def main():
@@ -61,9 +81,7 @@ def main():
             nodes = [caravel.task(os.urandom).bind(4000) for _ in range(1000)]
             runs = [client.submit(nodes) for _ in range(RUN_COUNT)]
             cluster.start_worker()
-            with contextlib.suppress(caravel.RunTimeoutError):
-                for run in runs:
-                    run.wait(15)
+            wait_for_full_disks(client)
             print([shutil.disk_usage(item.replica_directory).free >> 20 for item in machines], "MB")
             got = {"status": cluster.run_command("status", runs[0].id, check=False).returncode}
             got["running"] = [cluster.processes[item.name].poll() is None for item in machines]

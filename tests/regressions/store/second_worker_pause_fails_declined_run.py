@@ -14,7 +14,14 @@ import sys
 import time
 
 import psutil
-from _support import IS_CONTROL, describe_run, report_outcome, start_cluster_with_client, wait_until
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    describe_run,
+    report_outcome,
+    start_cluster_with_client,
+    wait_until,
+)
 
 import caravel
 
@@ -87,8 +94,8 @@ def main():
         assert run.get_status() == "running", describe_run(run, 1)
         pause_worker(cluster, worker)
         (directory / "stop").touch()
-        run.wait(60)
-        print(describe_run(run, 60))
+        run.wait(HANG_TIMEOUT_S)
+        print(describe_run(run, HANG_TIMEOUT_S))
         status = run.get_status().value
     return report_outcome("completed", status)
 

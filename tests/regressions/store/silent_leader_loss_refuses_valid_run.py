@@ -11,7 +11,13 @@ import sys
 import time
 
 from _nodes import get_leader
-from _support import IS_CONTROL, report_outcome, start_cluster_with_client, wait_until
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    report_outcome,
+    start_cluster_with_client,
+    wait_until,
+)
 
 import caravel
 
@@ -34,7 +40,7 @@ def main():
     with start_cluster_with_client(workers=1, slots=1, shards=1) as (cluster, client, directory):
         wait_until(client.submit(wait_for_file.bind(directory / "stop")).list_running_tasks)
         cluster.add_worker(slots=4)
-        assert client.submit(train_model.bind(1)).result(60) == 2
+        assert client.submit(train_model.bind(1)).result(HANG_TIMEOUT_S) == 2
         time.sleep(3)  # The large worker learns that its run has ended.
         leader = get_leader(cluster)
         if not IS_CONTROL:

@@ -17,13 +17,12 @@ from pathlib import Path
 
 from _namespaces import enter_mount_namespace, list_free_mib, mount_small_disks
 from _nodes import describe_shards, get_follower, list_replicas, read_log_messages, stop_node
-from _support import IS_CONTROL, MIB, exit_with_verdict, log_message
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, log_message
 
 import caravel
 
 DISK_SIZE = 600 * MIB
 HISTORY_SIZE = (120 if IS_CONTROL else 290) * MIB
-CATCH_UP_TIMEOUT_S = 60
 
 
 @caravel.task
@@ -42,14 +41,16 @@ def check_catch_up(directory, paths):
         cluster.connect() as client,
     ):
         while (paths[0] / "history.sqlite").stat().st_size < HISTORY_SIZE:
-            assert client.submit(generate_bytes.map(range(1000))).wait(60) == "completed"
+            assert (
+                client.submit(generate_bytes.map(range(1000))).wait(HANG_TIMEOUT_S) == "completed"
+            )
         follower = get_follower(cluster)
         stop_node(cluster, follower.name, signal.SIGKILL)
         time.sleep(1)
         log_message(f"free MiB: {list_free_mib(paths)}; emptying {follower.name}")
         empty_directory(follower.directory)
         cluster.restart_node(follower.name)
-        deadline, has_caught_up, dead_names = time.monotonic() + CATCH_UP_TIMEOUT_S, False, []
+        deadline, has_caught_up, dead_names = time.monotonic() + HANG_TIMEOUT_S, False, []
         while time.monotonic() < deadline and not has_caught_up and not dead_names:
             try:
                 for _ in range(5):
@@ -73,7 +74,7 @@ def main():
         with mount_small_disks(directory, DISK_SIZE) as paths:
             has_caught_up, dead_names = check_catch_up(directory, paths)
     exit_with_verdict(
-        f"the emptied replica catches up within {CATCH_UP_TIMEOUT_S} s, and no replica exits",
+        f"the emptied replica catches up within {HANG_TIMEOUT_S} s, and no replica exits",
         f"{has_caught_up=}, exited={dead_names}",
         has_caught_up and not dead_names,
     )

@@ -14,7 +14,7 @@ import time
 
 from _deployment import Cluster
 from _store_machines import start_machines
-from _support import IS_CONTROL, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -23,7 +23,7 @@ def complete_runs(cluster, run_count, deletes_last=False):
     cluster.start_worker()
     with caravel.connect(cluster.cluster_file) as client:
         for _ in range(run_count):
-            (run := client.submit(caravel.task(abs).bind(-7))).wait(30)
+            (run := client.submit(caravel.task(abs).bind(-7))).wait(HANG_TIMEOUT_S)
         if deletes_last:
             run.delete()
     time.sleep(3)

@@ -20,14 +20,13 @@ import time
 
 from _live_files import glob_paths
 from _nodes import describe_shards, get_follower, stop_node
-from _support import IS_CONTROL, MIB, exit_with_verdict, log_message
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, log_message
 
 import caravel
 
 HISTORY_SIZE = (20 if IS_CONTROL else 150) * MIB
 LINK_RATE = "80mbit"
 RUN_INTERVAL_S = 1 / 3
-CATCH_UP_TIMEOUT_S = 110
 
 
 @caravel.task
@@ -66,7 +65,7 @@ def submit_runs(client, stop_request, run_ids):
 
 def wait_for_catch_up(cluster, follower):
     """Return whether the follower became healthy, and how many histories it received."""
-    deadline, staging_names = time.monotonic() + CATCH_UP_TIMEOUT_S, set()
+    deadline, staging_names = time.monotonic() + HANG_TIMEOUT_S, set()
     while time.monotonic() < deadline:
         paths = glob_paths(follower.directory, "snapshots/staging-*/history.sqlite")
         staging_names.update(path.parent.name for path in paths)
@@ -86,7 +85,9 @@ def main():
     ):
         follower = get_follower(cluster)
         while (follower.directory / "history.sqlite").stat().st_size < HISTORY_SIZE:
-            assert client.submit(generate_bytes.map(range(1000))).wait(60) == "completed"
+            assert (
+                client.submit(generate_bytes.map(range(1000))).wait(HANG_TIMEOUT_S) == "completed"
+            )
         stop_request, run_ids = threading.Event(), []
         load = threading.Thread(target=submit_runs, args=(client, stop_request, run_ids))
         load.start()
@@ -104,7 +105,7 @@ def main():
             stop_request.set()
             load.join()
     exit_with_verdict(
-        f"the replica catches up within {CATCH_UP_TIMEOUT_S} s",
+        f"the replica catches up within {HANG_TIMEOUT_S} s",
         f"{has_caught_up=} after {duration_s:.0f} s and {transfer_count} snapshot transfers",
         has_caught_up,
     )

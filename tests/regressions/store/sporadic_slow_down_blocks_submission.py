@@ -15,12 +15,12 @@ import time
 from pathlib import Path
 
 from _object_storage import FaultProxy, S3Server
+from _support import HANG_TIMEOUT_S
 
 import caravel
 
 LITERAL_COUNT = 1000
 LITERAL_SIZE = 80_000
-TIMEOUT_S = 120
 ERROR_RATE = 0.0 if "--control" in sys.argv else 0.01
 
 request_counts = collections.Counter()
@@ -54,9 +54,9 @@ def main():
         nodes = [get_length.bind(os.urandom(LITERAL_SIZE)) for _ in range(LITERAL_COUNT)]
         start_time = time.monotonic()
         try:
-            run = client.submit(nodes, timeout=TIMEOUT_S)
+            run = client.submit(nodes, timeout=HANG_TIMEOUT_S)
             print(f"saved after {time.monotonic() - start_time:.1f} s")
-            total_size = sum(run.result(timeout=90))
+            total_size = sum(run.result(timeout=HANG_TIMEOUT_S))
         except caravel.CaravelError as error:
             print(f"{error!r:.500}")
             total_size = type(error).__name__

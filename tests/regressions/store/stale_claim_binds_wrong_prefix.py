@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from _bucket import serve_bucket
 from _deployment import Cluster, read_config, write_config
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 from obstore.store import S3Store
 
 import caravel
@@ -27,7 +27,7 @@ def create_output(index):
 
 def is_readable(run):
     try:
-        return len(run.result(timeout=30)) == 2_000_000
+        return len(run.result(timeout=HANG_TIMEOUT_S)) == 2_000_000
     except caravel.CaravelError:
         return False
 
@@ -59,12 +59,12 @@ if __name__ == "__main__":
 
         if "corrected" in sys.argv and not IS_CONTROL:
             cluster.start_replica(0, 0, wrong_file)
-            wait_until(list_wrong_claims, 60, "a claim under the wrong prefix")
+            wait_until(list_wrong_claims, description="a claim under the wrong prefix")
             cluster.stop_process("store-0-0")
         elif not IS_CONTROL:
             for replica_index in range(3):
                 cluster.start_replica(0, replica_index, wrong_file)
-            wait_until(lambda: len(list_wrong_claims()) == 3, 60, "three claims")
+            wait_until(lambda: len(list_wrong_claims()) == 3, description="three claims")
             cluster.wait_until_healthy()
             cluster.stop_nodes()
             for key in list_wrong_claims():
@@ -74,12 +74,12 @@ if __name__ == "__main__":
         cluster.start_replica(0, 2)
         cluster.start_worker()
         with contextlib.suppress(TimeoutError):
-            wait_until(is_prefix_refused, 60, "a refusal")
+            wait_until(is_prefix_refused, description="a refusal")
         is_healthy = cluster.is_healthy()
         with caravel.connect(cluster.cluster_file) as client:
             runs = [client.submit(caravel.task(create_output).bind(index)) for index in range(12)]
             for run in runs:
-                run.wait(timeout=120)
+                run.wait(timeout=HANG_TIMEOUT_S)
             cluster.stop_process("store-0-1")
             cluster.start_replica(0, 1)  # The operator corrects this replica too.
             with contextlib.suppress(TimeoutError):

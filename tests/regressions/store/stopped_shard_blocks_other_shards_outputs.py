@@ -15,7 +15,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from _object_storage import S3Server, wait_until
+from _object_storage import S3Server
+from _support import HANG_TIMEOUT_S, wait_until
 
 import caravel
 from caravel.protocol.identifiers import get_shard_index
@@ -23,7 +24,6 @@ from caravel.protocol.identifiers import get_shard_index
 OUTPUT_SIZE = 10_000
 FIRST_OUTPUT_SIZE = 100 if "--control" in sys.argv else OUTPUT_SIZE
 TASK_COUNT = 12
-TIMEOUT_S = float(os.environ.get("TIMEOUT_S", 20))
 
 
 @caravel.task
@@ -49,12 +49,12 @@ def main():
         ) as cluster,
         cluster.connect() as client,
     ):
-        client.submit(generate_bytes.bind(0)).result(60)
+        client.submit(generate_bytes.bind(0)).result(HANG_TIMEOUT_S)
         nodes = [
             generate_after_signal.bind(directory, i, FIRST_OUTPUT_SIZE) for i in range(TASK_COUNT)
         ]
         first_run = client.submit(nodes)
-        assert wait_until(lambda: len(list(Path(directory).glob("started-*"))) == TASK_COUNT, 60)
+        wait_until(lambda: len(list(Path(directory).glob("started-*"))) == TASK_COUNT)
         for node in cluster.list_nodes():
             if node.role == "store" and node.shard == get_shard_index(first_run.id):
                 os.kill(node.pid, signal.SIGKILL)
@@ -65,12 +65,12 @@ def main():
             run = client.submit(generate_bytes.bind(index))
             start_time = time.monotonic()
             with contextlib.suppress(caravel.CaravelError, TimeoutError):
-                run.wait(TIMEOUT_S)
+                run.wait(HANG_TIMEOUT_S)
             durations.append(round(time.monotonic() - start_time, 1))
             status = str(run.get_status())
             time.sleep(2)
     print(
-        f"expected a run on the healthy shard to complete within {TIMEOUT_S} s, "
+        f"expected a run on the healthy shard to complete within {HANG_TIMEOUT_S} s, "
         f"got {status=} after {durations} s"
     )
     return int(status != "completed")

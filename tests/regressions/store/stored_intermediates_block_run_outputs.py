@@ -12,7 +12,7 @@ import sys
 import numpy as np
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, describe_call, report_outcome
 
 import caravel
 
@@ -47,7 +47,7 @@ def main():
     ):
         pixel_count = caravel.task(sum).bind(count_pixels.map(load_tile.map(range(SAMPLE_COUNT))))
         run = client.submit([render_map.bind(index, pixel_count) for index in range(MAP_COUNT)])
-        outcome = describe_call(lambda: run.wait(180).value)
+        outcome = describe_call(lambda: run.wait(HANG_TIMEOUT_S).value)
         print(f"free_mib={list_free_mib(disks)} stall_reason={run.get_info().stall_reason}")
     return report_outcome("result='completed'", outcome)
 

@@ -9,12 +9,20 @@ import time
 
 from _live_files import glob_paths, sum_file_sizes
 from _nodes import describe_shards, get_follower
-from _support import IS_CONTROL, exit_with_verdict, poll_until, start_cluster, wait_until
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    exit_with_verdict,
+    poll_until,
+    start_cluster,
+    wait_until,
+)
 
 import caravel
 
 OUTPUT_COUNT = 20
 OUTPUT_SIZE = 100_000
+TIMEOUT_S = 40  # The scrub would notice the truncation 60 s after the start.
 
 
 @caravel.task
@@ -28,7 +36,10 @@ def has_all_blobs(blob_directory):
 
 def main():
     with start_cluster() as cluster, cluster.connect() as client:
-        assert client.submit(generate_bytes.map(range(OUTPUT_COUNT))).wait(60) == "completed"
+        assert (
+            client.submit(generate_bytes.map(range(OUTPUT_COUNT))).wait(HANG_TIMEOUT_S)
+            == "completed"
+        )
         blob_directory = get_follower(cluster).directory / "blobs/v1"
         wait_until(lambda: has_all_blobs(blob_directory))
         time.sleep(5)  # The first orphan scan, which would notice the truncation, ends.
@@ -38,7 +49,8 @@ def main():
             else:
                 os.truncate(path, 0)
         is_noticed = poll_until(
-            lambda: "unverified" in describe_shards(cluster) or has_all_blobs(blob_directory), 10
+            lambda: "unverified" in describe_shards(cluster) or has_all_blobs(blob_directory),
+            TIMEOUT_S,
         )
         print(describe_shards(cluster))
     outcome = "unverified or repaired"

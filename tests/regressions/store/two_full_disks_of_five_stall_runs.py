@@ -17,7 +17,7 @@ from pathlib import Path
 
 from _deployment import Cluster
 from _store_machines import Machine
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -68,12 +68,12 @@ def main():
         (directory := cluster.root / "gates").mkdir()
         with caravel.connect(cluster.cluster_file) as client:
             run = client.submit(wait_for_gate.bind(str(directory)))
-            wait_until((directory / "has_started").exists, 60, "the task's start")
+            wait_until((directory / "has_started").exists, description="the task's start")
             for index in [leader_index] if IS_CONTROL else [3, 4]:
                 fill_disk(machines[index].replica_directory)
             time.sleep(2)
             (directory / "gate").touch()
-            got, leader_indices, deadline = "no result", [], time.monotonic() + 90
+            got, leader_indices, deadline = "no result", [], time.monotonic() + HANG_TIMEOUT_S
             while got != 7 and time.monotonic() < deadline:
                 leader_indices.append(find_leader_index(cluster))
                 try:
@@ -86,7 +86,7 @@ def main():
         cluster.stop_nodes()
         for machine in machines:
             subprocess.run(["umount", "--lazy", machine.replica_directory], check=True)
-    return report_outcome("7 within 90 s", got, got == 7)
+    return report_outcome(7, got, got == 7)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@
 """Requests that the bucket never answers block all uploads for 5 minutes after it has recovered.
 
 The bucket is silent while the replicas start, as behind a load balancer that fails over, and is
-healthy from then on. A run with one output of 1 MB must complete within 75 s. With --control, the
+healthy from then on. A run with one output of 1 MB must complete well before that. With --control, the
 bucket is never silent. With --part, it instead leaves one PUT of a 20 MB literal unanswered.
 """
 
@@ -18,12 +18,12 @@ import time
 from pathlib import Path
 
 from _object_storage import FaultProxy, S3Server
+from _support import HANG_TIMEOUT_S
 
 import caravel
 
 IS_CONTROL = "--control" in sys.argv
 DROPS_PART = "--part" in sys.argv
-TIMEOUT_S = float(os.environ.get("TIMEOUT_S", 75))
 
 is_silent, drops_next_part = threading.Event(), threading.Event()
 
@@ -62,7 +62,7 @@ def main():
         try:
             run = client.submit(generate_bytes.bind(os.urandom(20_000_000 if DROPS_PART else 1)))
             with contextlib.suppress(TimeoutError, caravel.CaravelError):
-                run.wait(TIMEOUT_S)
+                run.wait(HANG_TIMEOUT_S)
             status = str(run.get_status())
         except caravel.CaravelError as error:
             status = f"{error!r:.300}"

@@ -13,7 +13,7 @@ import time
 
 from _bucket import serve_bucket
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -29,7 +29,8 @@ def start_cluster(cluster, name, directory):
     options = ["--workers", 1, "--slots", 1, "--memory-limit", "256MiB", "--directory", directory]
     process = cluster.start_process(name, "up", *options)
     wait_until(
-        lambda: "is ready" in cluster.read_output(name) or process.poll() is not None, 60, name
+        lambda: "is ready" in cluster.read_output(name) or process.poll() is not None,
+        description=name,
     )
     return process.poll() is None
 
@@ -43,7 +44,7 @@ def main():
         assert start_cluster(cluster, "up-first", original)
         with caravel.connect(original / "cluster.toml") as client:
             run = client.submit(create_bytes.bind(OUTPUT_SIZE))
-            assert len(run.result(60)) == OUTPUT_SIZE
+            assert len(run.result(HANG_TIMEOUT_S)) == OUTPUT_SIZE
         cluster.stop_nodes()
 
         shutil.copytree(original, copy)
@@ -58,7 +59,7 @@ def main():
         with caravel.connect(original / "cluster.toml") as client:
             status = client.get_run(run.id).get_status()
             try:
-                got = f"{status}, size={len(client.get_run(run.id).result(20))}"
+                got = f"{status}, size={len(client.get_run(run.id).result(HANG_TIMEOUT_S))}"
             except caravel.CaravelError as error:
                 got = f"{status}, {type(error).__name__}: {error}"[:300]
     expected = f"completed, size={OUTPUT_SIZE}"

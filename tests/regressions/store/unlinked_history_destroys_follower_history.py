@@ -15,7 +15,7 @@ from _nodes import (
     read_all_log_messages,
     terminate_node,
 )
-from _support import IS_CONTROL, exit_with_verdict, poll_until, start_cluster
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, poll_until, start_cluster
 
 import caravel
 
@@ -28,7 +28,7 @@ def generate_bytes(index):
 def write_log_entries(client, run_count):
     """Append 4 MB to the log per run."""
     for _ in range(run_count):
-        assert client.submit(generate_bytes.map(range(1000))).wait(60) == "completed"
+        assert client.submit(generate_bytes.map(range(1000))).wait(HANG_TIMEOUT_S) == "completed"
 
 
 def main():

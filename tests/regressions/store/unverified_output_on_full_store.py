@@ -16,7 +16,7 @@ import numpy as np
 from _namespaces import enter_namespaces, start_cluster_on_disks
 from _nodes import list_workers
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, describe_call, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, describe_call, report_outcome, wait_until
 
 import caravel
 
@@ -56,7 +56,7 @@ def main():
         wait_until(Path(path, "was_read").exists)
         cluster.restart_node(list_workers(cluster)[0].name)
         Path(path, "released").touch()
-        outcome = describe_call(lambda: run.result(120))
+        outcome = describe_call(lambda: run.result(HANG_TIMEOUT_S))
     return report_outcome("result=8", outcome)
 
 

@@ -14,7 +14,7 @@ import time
 
 from _bucket import serve_bucket
 from _deployment import Cluster, read_config, write_config
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -28,7 +28,7 @@ def main():
         cluster.start_worker()
         with caravel.connect(cluster.cluster_file) as client:
             run = client.submit(caravel.task(os.urandom).bind(100_000))
-            run.wait(30)
+            run.wait(HANG_TIMEOUT_S)
             key_file = read_config(storage_file)["credentials_file"]
             if not IS_CONTROL:
                 write_config(key_file, read_config(key_file) | {"secret_access_key": "mistyped"})
@@ -42,7 +42,7 @@ def main():
                     break
             print(cluster.run_command("shard", check=False).stdout)
             try:
-                got = f"{len(run.result(15))} bytes"
+                got = f"{len(run.result(HANG_TIMEOUT_S))} bytes"
             except caravel.CaravelError as error:
                 got = repr(error)[:200]
     expected = "100000 bytes, since the first replica with a wrong key stops the procedure"

@@ -63,7 +63,7 @@ def serve_bucket(cluster):
         return True
 
     try:
-        wait_until(try_write, 45, "a writable bucket")
+        wait_until(try_write, description="a writable bucket")
         key_file, storage_file = directory / "key.toml", directory / "storage.toml"
         write_config(key_file, key)
         key_file.chmod(0o600)

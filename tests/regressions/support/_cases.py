@@ -6,11 +6,11 @@ import sys
 import textwrap
 from pathlib import Path
 
-from _support import IS_CONTROL, get_call_outcome, start_cluster_with_directory
+from _support import HANG_TIMEOUT_S, IS_CONTROL, get_call_outcome, start_cluster_with_directory
 
 import caravel
 
-TIMEOUT_S = 60
+TIMEOUT_S = HANG_TIMEOUT_S
 
 
 _REPORT_PREFIX = "@report "
@@ -68,7 +68,7 @@ def run_program(cluster, directory, source, environment=None):
         env={**os.environ, "CARAVEL_CLUSTER": str(cluster.cluster_file), **(environment or {})},
         capture_output=True,
         text=True,
-        timeout=150,
+        timeout=2 * HANG_TIMEOUT_S,
     )
     lines = [
         line.removeprefix(_REPORT_PREFIX)

@@ -18,7 +18,7 @@ import msgspec
 from _live_files import glob_paths
 from _port_locks import try_lock_port
 from _probes import repeat_after_timeout
-from _support import wait_until
+from _support import HANG_TIMEOUT_S, wait_until
 
 PORT_RANGE = range(27000, 28000)  # Above the ports of `LocalCluster`.
 
@@ -65,7 +65,7 @@ class Cluster:
     def _build_environment(self, cluster_file):
         return {**os.environ, "CARAVEL_CLUSTER": str(cluster_file or self.cluster_file)}
 
-    def run_command(self, *arguments, cluster_file=None, check=True, timeout_s=90):
+    def run_command(self, *arguments, cluster_file=None, check=True, timeout_s=2 * HANG_TIMEOUT_S):
         result = subprocess.run(
             [self.python, "-m", "caravel", *map(str, arguments)],
             env=self._build_environment(cluster_file),
@@ -143,7 +143,7 @@ class Cluster:
             rows = json.loads(self.run_command("nodes", "--json").stdout)
             return all(row["pid"] for row in rows) and rows
 
-        return wait_until(probe_nodes, 60, "an answer of each node")
+        return wait_until(probe_nodes, description="an answer of each node")
 
     def wait_for_leader(self, shard_index=0):
         """Return the leader's row of `list_replicas`. During an election, no row is."""
@@ -152,13 +152,13 @@ class Cluster:
             rows = [row for row in self.list_replicas() if row["shard_index"] == shard_index]
             return next((row for row in rows if row["state"] == "leader"), None)
 
-        return wait_until(find_leader, 60, f"a leader of {shard_index=}")
+        return wait_until(find_leader, description=f"a leader of {shard_index=}")
 
     def is_healthy(self, cluster_file=None):
         rows = self.list_replicas(cluster_file)
         return bool(rows) and all(row["state"] in ("leader", "follower") for row in rows)
 
-    def wait_until_healthy(self, cluster_file=None, timeout_s=60):
+    def wait_until_healthy(self, cluster_file=None, timeout_s=HANG_TIMEOUT_S):
         try:
             wait_until(lambda: self.is_healthy(cluster_file), timeout_s, "healthy replicas")
         except TimeoutError:

@@ -2,7 +2,7 @@
 
 import os
 
-from _support import wait_until
+from _support import HANG_TIMEOUT_S, wait_until
 
 import caravel
 from caravel.cluster.inspection import probe_metrics
@@ -12,9 +12,11 @@ from caravel.configuration.cluster_file import load_cluster_config
 def wait_for_snapshots(client, machines):
     """Write 18 MB of log. Without a snapshot, a start rebuilds the history from the log."""
     for _ in range(5):
-        client.submit([caravel.task(os.urandom).bind(3600) for _ in range(1000)]).result(60)
+        client.submit([caravel.task(os.urandom).bind(3600) for _ in range(1000)]).result(
+            HANG_TIMEOUT_S
+        )
     for machine in machines:
-        wait_until(lambda: _has_snapshot(machine), 30, "a snapshot")
+        wait_until(lambda: _has_snapshot(machine), description="a snapshot")
 
 
 def _has_snapshot(machine):
@@ -26,7 +28,7 @@ def _has_snapshot(machine):
 
 def complete_runs(client, run_count):
     runs = [client.submit(caravel.task(abs).bind(-7)) for _ in range(run_count)]
-    assert all(run.result(30) == 7 for run in runs)
+    assert all(run.result(HANG_TIMEOUT_S) == 7 for run in runs)
 
 
 def count_readable_runs(client, run_count):
@@ -35,8 +37,8 @@ def count_readable_runs(client, run_count):
     for _ in range(run_count):
         run = client.submit(caravel.task(abs).bind(-7))
         try:
-            run.wait(15)
-            readable_count += client.get_run(run.id).result(15) == 7
+            run.wait(HANG_TIMEOUT_S)
+            readable_count += client.get_run(run.id).result(HANG_TIMEOUT_S) == 7
         except caravel.CaravelError as error:
             print(repr(error))
     return readable_count

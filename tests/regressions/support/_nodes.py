@@ -10,7 +10,7 @@ from pathlib import Path
 
 from _live_files import glob_paths, sum_file_sizes
 from _probes import repeat_after_timeout
-from _support import poll_until, wait_until
+from _support import HANG_TIMEOUT_S, poll_until, wait_until
 
 
 def list_replicas(cluster):
@@ -39,7 +39,7 @@ def restart_dead_replicas(cluster):
     return names
 
 
-def run_command(cluster, *arguments, timeout_s=90):
+def run_command(cluster, *arguments, timeout_s=HANG_TIMEOUT_S):
     command = [sys.executable, "-m", "caravel", *arguments, "--cluster", str(cluster.cluster_file)]
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
 
@@ -100,7 +100,7 @@ def kill_node(cluster, node, signal_number=signal.SIGKILL):
 
 def read_command_output(cluster, *arguments):
     command = [sys.executable, "-m", "caravel", *arguments, f"--cluster={cluster.cluster_file}"]
-    process = subprocess.run(command, capture_output=True, text=True, timeout=90)
+    process = subprocess.run(command, capture_output=True, text=True, timeout=HANG_TIMEOUT_S)
     return (process.stdout + process.stderr).strip()
 
 

@@ -2,7 +2,6 @@
 
 from _support import exit_with_verdict
 
-RUN_TIMEOUT_S = 800
 MAX_SERIAL_SHARE = 0.2
 
 

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 from _deployment import Cluster
-from _support import IS_CONTROL
+from _support import HANG_TIMEOUT_S, IS_CONTROL
 
 
 def run_across_upgrade(source, *arguments):
@@ -23,7 +23,7 @@ def run_across_upgrade(source, *arguments):
                 env={**os.environ, "CARAVEL_CLUSTER": str(cluster.cluster_file)},
                 stdout=subprocess.PIPE,
                 text=True,
-                timeout=120,
+                timeout=2 * HANG_TIMEOUT_S,
                 check=True,
             )
             cluster.stop_nodes()

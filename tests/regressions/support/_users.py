@@ -10,6 +10,8 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
+from _support import HANG_TIMEOUT_S
+
 import caravel
 from caravel.cluster.provisioning import remove_cluster_directory
 
@@ -41,7 +43,7 @@ def start_multi_user_cluster(workers=2, slots=1, **options):
             remove_cluster_directory(cluster.directory)
 
 
-def run_command(cluster_file, *arguments, timeout=60, **options):
+def run_command(cluster_file, *arguments, timeout=HANG_TIMEOUT_S, **options):
     """Return the `CompletedProcess` of `caravel ARGUMENTS` with `cluster_file`."""
     return subprocess.run(
         [sys.executable, "-m", "caravel", *map(str, arguments)],
@@ -75,7 +77,7 @@ def start_dashboard(cluster_file):
             assert process.poll() is None, "the dashboard has exited"
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
-        def get_response(path, timeout=30):
+        def get_response(path, timeout=HANG_TIMEOUT_S):
             request = urllib.request.Request(match[1] + path, headers={"X-Caravel-Token": match[2]})
             try:
                 with opener.open(request, timeout=timeout) as response:

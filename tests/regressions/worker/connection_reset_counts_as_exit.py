@@ -11,7 +11,7 @@ import sys
 import time
 
 from _remote_machine import REMOTE_HOST, run_command, start_machines
-from _support import IS_CONTROL, describe_call, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, describe_call, report_outcome, wait_until
 
 import caravel
 
@@ -49,7 +49,7 @@ def main():
         run.list_running_tasks()  # The leader sends the worker a packet.
         time.sleep(4)
         run_command("nft", "delete", "table", "inet", "partition")
-        outcome = describe_call(lambda: run.result(60))
+        outcome = describe_call(lambda: run.result(HANG_TIMEOUT_S))
     return report_outcome("result=100000", outcome)
 
 

@@ -54,7 +54,7 @@ def main():
                 file.seek(MIB)
                 file.write(b"\2")
         gate_path.touch()
-        outcome = get_run_outcome(run, 30)
+        outcome = get_run_outcome(run)
         print("restore_count:", max(task.restore_count for task in run.list_tasks()))
     exit_with_verdict(40 * MIB, outcome)
 

@@ -15,6 +15,7 @@ import time
 
 from _namespaces import enter_namespaces
 from _support import (
+    HANG_TIMEOUT_S,
     IS_CONTROL,
     MIB,
     describe_call,
@@ -68,7 +69,7 @@ def main():
         stack.callback(process.kill)
         wait_until(
             lambda: (
-                describe_call(lambda: client.submit(count_samples.bind(b"")).result(60))
+                describe_call(lambda: client.submit(count_samples.bind(b"")).result(HANG_TIMEOUT_S))
                 == "result=0"
             )
         )
@@ -84,8 +85,8 @@ def main():
             time.sleep(3)
         finally:
             run_command("fsfreeze", "--unfreeze", disk)
-        outcome = describe_call(lambda: run.result(timeout=90))
-        print(f"other run: {describe_call(lambda: other_run.result(timeout=60))}")
+        outcome = describe_call(lambda: run.result(timeout=HANG_TIMEOUT_S))
+        print(f"other run: {describe_call(lambda: other_run.result(timeout=HANG_TIMEOUT_S))}")
     return report_outcome(f"result={2 * SAMPLE_SIZE}", outcome)
 
 

@@ -11,7 +11,7 @@ import sys
 import time
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -45,9 +45,11 @@ with Cluster() as cluster:
             gate = caravel.task(str).bind(gate)
         run = client.submit(build_map.bind(tile, gate))
         cluster.start_worker("worker-a")  # A pool with only this worker would refuse `cpus=3`.
-        wait_until(lambda: run.get_info().committed_count == 2, 60, "two commits")
+        wait_until(lambda: run.get_info().committed_count == 2, description="two commits")
         cluster.start_process("worker-b", *options)
-        wait_until(lambda: "3/3 slots" in cluster.run_command("nodes").stdout, 30, "worker-b")
+        wait_until(
+            lambda: "3/3 slots" in cluster.run_command("nodes").stdout, description="worker-b"
+        )
         nodes = cluster.list_nodes()
         paused_pids = [] if IS_CONTROL else [node["pid"] for node in nodes[:2]]
         for pid in paused_pids:
@@ -61,7 +63,7 @@ with Cluster() as cluster:
             os.kill(pid, signal.SIGCONT)
         path.touch()
         try:
-            outcome = run.result(60)
+            outcome = run.result(HANG_TIMEOUT_S)
         except caravel.CaravelError as error:
             outcome = repr(error)[:200]
 sys.exit(report_outcome(1_000_000, outcome, outcome == 1_000_000))

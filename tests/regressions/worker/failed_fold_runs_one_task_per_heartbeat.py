@@ -13,8 +13,8 @@ and are never released. The default has returned graphs, `--small` has outputs o
 import sys
 import time
 
-from _serial_tasks import RUN_TIMEOUT_S, exit_with_concurrency_verdict
-from _support import IS_CONTROL, start_cluster
+from _serial_tasks import exit_with_concurrency_verdict
+from _support import IS_CONTROL, start_cluster, wait_for_run
 
 import caravel
 
@@ -50,5 +50,5 @@ for tile in tiles:
 
 with start_cluster(slots=8, memory_limit=64 * 2**20) as cluster, cluster.connect() as client:
     run = client.submit(total, finish_branches=True)
-    run.wait(RUN_TIMEOUT_S)
+    assert wait_for_run(run).is_final
     exit_with_concurrency_verdict(run, "load_tile", len(tiles) - (not IS_CONTROL))

@@ -9,7 +9,7 @@ grew with the length of the run. With --control the outputs have 70 kB.
 import time
 
 from _nodes import list_workers
-from _support import IS_CONTROL, MIB, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict
 
 import caravel
 
@@ -37,11 +37,11 @@ def main():
         for index in range(1, TILE_COUNT):
             total = add_tile.bind(total, load_tile.bind(index))
         run = client.submit(total)
-        max_file_count, deadline = 0, time.monotonic() + 180
+        max_file_count, deadline = 0, time.monotonic() + 2 * HANG_TIMEOUT_S
         while not run.get_status().is_final and time.monotonic() < deadline:
             max_file_count = max(max_file_count, len(list(spill_directory.glob("*"))))
             time.sleep(0.2)
-        assert len(run.result(timeout=1)) == TILE_SIZE
+        assert len(run.result(HANG_TIMEOUT_S)) == TILE_SIZE
     exit_with_verdict("0 spill files", f"{max_file_count} spill files")
 
 

@@ -12,7 +12,7 @@ import time
 
 import numpy as np
 from _nodes import list_live_workers
-from _support import IS_CONTROL, exit_with_verdict, start_cluster
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, start_cluster
 
 import caravel
 
@@ -43,11 +43,11 @@ def main():
     with start_cluster(slots=2, memory_limit=64 * MIB) as cluster, cluster.connect() as client:
         (worker,) = list_live_workers(cluster)
         run, max_file_count = client.submit(total[0]), 0
-        deadline = time.monotonic() + 100
+        deadline = time.monotonic() + HANG_TIMEOUT_S
         while run.get_info().finished_at is None and time.monotonic() < deadline:
             max_file_count = max(max_file_count, len(list(worker.directory.glob("spill/*"))))
             time.sleep(0.02)
-        assert run.result(timeout=1) == TILE_COUNT
+        assert run.result(HANG_TIMEOUT_S) == TILE_COUNT
     exit_with_verdict("0 spill files", f"{max_file_count} spill files")
 
 

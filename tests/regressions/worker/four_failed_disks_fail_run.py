@@ -9,7 +9,14 @@ import os
 import sys
 
 from _nodes import list_workers
-from _support import IS_CONTROL, MIB, describe_call, report_outcome, start_cluster_with_client
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    MIB,
+    describe_call,
+    report_outcome,
+    start_cluster_with_client,
+)
 
 import caravel
 
@@ -28,7 +35,7 @@ def main():
         outcomes = set()
         for _ in range(8):
             run = client.submit(caravel.task(bytes, retries=0).bind(OUTPUT_SIZE))
-            outcomes.add(describe_call(lambda: len(run.result(30))))
+            outcomes.add(describe_call(lambda: len(run.result(HANG_TIMEOUT_S))))
     return report_outcome(f"result={OUTPUT_SIZE}", min(outcomes))
 
 

@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from _support import IS_CONTROL, exit_with_verdict, get_run_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, get_run_outcome, wait_until
 from _worker_disks import (
     MIB,
     count_spill_files,
@@ -51,18 +51,18 @@ if __name__ == "__main__":
         gate = Path(path, "gate")
         tiles = [load_tile.bind(10 * MIB, index) for index in range(16)]
         first_run = client.submit(measure_tiles.bind(tiles, gate))
-        wait_until(gate.with_name("started").exists, 120)
+        wait_until(gate.with_name("started").exists)
         cluster.add_worker(slots=2, memory_limit=1024 * MIB)
         if IS_CONTROL:
             gate.touch()
             wait_until(lambda: not count_spill_files(disk))
         with freeze_disk(disk):
             gate.touch()
-            first_run.result(60)
+            first_run.result(HANG_TIMEOUT_S)
             time.sleep(3)
             mosaics = [load_tile.bind(MOSAIC_SIZE, index) for index in range(MOSAIC_COUNT)]
             run = client.submit([measure_tiles.bind([mosaic]) for mosaic in mosaics])
-            outcome = get_run_outcome(run, timeout_s=100)
+            outcome = get_run_outcome(run)
             for task in run.list_running_tasks():
                 print(f"{task.name} has run on {task.worker_name} for {task.elapsed_s:.0f} s")
     exit_with_verdict([MOSAIC_SIZE] * MOSAIC_COUNT, outcome)

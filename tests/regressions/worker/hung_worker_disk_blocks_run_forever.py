@@ -40,7 +40,7 @@ def main():
         for file_number in range(1000):
             (os.mkdir if IS_CONTROL else os.mkfifo)(spill_directory / str(file_number))
         run = client.submit(measure_tiles.bind(load_tile.map(range(TILE_COUNT))))
-        got = get_run_progress(run, timeout_s=120)
+        got = get_run_progress(run)
         print("stall_reason:", run.get_info().stall_reason)
         for task in run.list_running_tasks():
             print(f"{task.name} has run on {task.worker_name} for {task.elapsed_s:.0f} s")

@@ -11,6 +11,7 @@ import sys
 
 from _remote_machine import REMOTE_HOST, run_command, start_machines
 from _support import (
+    HANG_TIMEOUT_S,
     IS_CONTROL,
     append_line,
     count_lines,
@@ -53,7 +54,7 @@ def main():
 
         assert IS_CONTROL or poll_until(has_task_restarted, 240, interval_s=3)
         machines.start_worker("local")
-        outcome = describe_call(lambda: len(run.result(120)))
+        outcome = describe_call(lambda: len(run.result(HANG_TIMEOUT_S)))
         print(f"stall_reason={run.get_info().stall_reason!r}")
     return report_outcome("result=100000", outcome)
 

@@ -10,8 +10,8 @@ The default has outputs of 60 kB, and passes on 0.4.0. `--large` has tiles of 2 
 import sys
 import time
 
-from _serial_tasks import RUN_TIMEOUT_S, exit_with_concurrency_verdict
-from _support import IS_CONTROL, start_cluster, wait_until
+from _serial_tasks import exit_with_concurrency_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, start_cluster, wait_for_run, wait_until
 
 import caravel
 
@@ -22,7 +22,7 @@ COUNT, SIZE, DURATION_S = (400, 2_000_000, 0.2) if "--large" in sys.argv else (2
 
 @caravel.task(cpus=SLOT_COUNT, preemptible=False)
 def train_model(index):
-    time.sleep(RUN_TIMEOUT_S)
+    time.sleep(3600)
 
 
 @caravel.task
@@ -44,5 +44,6 @@ with (
         long_run = client.submit(train_model.map(range(BUSY_WORKER_COUNT)))
         wait_until(lambda: len(long_run.list_running_tasks()) == BUSY_WORKER_COUNT)
     run = client.submit(count_tiles.bind(load_tile.map(range(COUNT))))
-    assert run.result(RUN_TIMEOUT_S) == COUNT
+    wait_for_run(run)
+    assert run.result(HANG_TIMEOUT_S) == COUNT
     exit_with_concurrency_verdict(run, "load_tile", COUNT)

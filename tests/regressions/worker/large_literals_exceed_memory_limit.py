@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 from _nodes import list_live_workers
-from _support import IS_CONTROL, exit_with_verdict, start_cluster
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, start_cluster
 
 import caravel
 
@@ -54,7 +54,12 @@ def main():
         sampler = threading.Thread(target=sample_size)
         sampler.start()
         try:
-            assert client.submit(nodes, timeout=100).result(timeout=100) == [0, 1, 2, 3]
+            assert client.submit(nodes, timeout=HANG_TIMEOUT_S).result(timeout=HANG_TIMEOUT_S) == [
+                0,
+                1,
+                2,
+                3,
+            ]
         finally:
             is_done.set()
             sampler.join()

@@ -18,7 +18,7 @@ import numpy as np
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
 from _nodes import list_workers
 from _stored_values import StoredValue
-from _support import IS_CONTROL, MIB, describe_call, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, describe_call, report_outcome, wait_until
 
 import caravel
 
@@ -67,7 +67,7 @@ def main():
         print(f"free_mib={list_free_mib(disks)} is_stored={run.list_tasks()[0].is_stored}")
         cluster.restart_node(worker.name)
         Path(path, "released").touch()
-        outcome = describe_call(lambda: run.result(120))
+        outcome = describe_call(lambda: run.result(HANG_TIMEOUT_S))
     return report_outcome("result=8", outcome)
 
 

@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from _nodes import get_leader, list_logged_errors, list_workers
-from _support import IS_CONTROL, MIB, exit_with_verdict, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, wait_until
 
 import caravel
 
@@ -69,8 +69,10 @@ def main():
                 break
         else:
             Path(directory, "gate").touch()
-            assert run.result(timeout=60) == 100_000
-            assert [item.result(timeout=60) for item in runs] == list(range(QUEUED_RUN_COUNT))
+            assert run.result(timeout=HANG_TIMEOUT_S) == 100_000
+            assert [item.result(timeout=HANG_TIMEOUT_S) for item in runs] == list(
+                range(QUEUED_RUN_COUNT)
+            )
     exit_with_verdict("no worker exits", got)
 
 

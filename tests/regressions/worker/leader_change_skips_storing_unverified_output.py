@@ -17,7 +17,14 @@ from pathlib import Path
 
 import psutil
 from _nodes import crash_workers
-from _support import IS_CONTROL, exit_with_verdict, get_run_outcome, start_cluster, wait_until
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    exit_with_verdict,
+    get_run_outcome,
+    start_cluster,
+    wait_until,
+)
 
 import caravel
 
@@ -49,7 +56,7 @@ def count_tiles(tiles, gate):
 
 def run_attempt(cluster, client, directory):
     tiles = list_tiles.bind()
-    client.submit(count_tiles.bind(tiles, None)).result(60)
+    client.submit(count_tiles.bind(tiles, None)).result(HANG_TIMEOUT_S)
     leader, *_ = wait_until(lambda: [node for node in cluster.list_nodes() if node.is_leader])
     process = psutil.Process(leader.pid)
     paused = [process, *process.children()] if "--pause" in sys.argv and not IS_CONTROL else []

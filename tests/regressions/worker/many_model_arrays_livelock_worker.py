@@ -43,7 +43,7 @@ def main():
         time.sleep(3)
         other_run = other_client.submit(caravel.task(abs).bind(-1))
         got = get_run_progress(run, timeout_s=300)
-        other_outcome = get_run_progress(other_run, timeout_s=30)
+        other_outcome = get_run_progress(other_run)
         print("errors in the node logs:", list_logged_errors(cluster)[:2])
     exit_with_verdict((sum(range(TASK_COUNT)), 1), (got, other_outcome))
 

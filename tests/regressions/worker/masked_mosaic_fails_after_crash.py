@@ -11,6 +11,7 @@ import sys
 import numpy as np
 from _nodes import list_workers
 from _support import (
+    HANG_TIMEOUT_S,
     IS_CONTROL,
     describe_call,
     report_outcome,
@@ -48,7 +49,7 @@ def sum_mosaic(mosaic, gate):
 
 def main():
     with start_cluster_with_client(workers=1, slots=1) as (cluster, client, directory):
-        client.submit(sum_noise.bind()).result(60)
+        client.submit(sum_noise.bind()).result(HANG_TIMEOUT_S)
         mosaic = build_mosaic.bind()
         run = client.submit(sum_mosaic.bind(mosaic, wait_for_gate.bind(mosaic, directory)))
         wait_until((directory / "was_read").exists)
@@ -56,7 +57,7 @@ def main():
         os.kill(worker.pid, signal.SIGKILL)
         cluster.restart_node(worker.name)
         (directory / "gate").touch()
-        outcome = describe_call(lambda: run.result(120))
+        outcome = describe_call(lambda: run.result(HANG_TIMEOUT_S))
     return report_outcome("result=512.0", outcome)
 
 

@@ -49,6 +49,6 @@ if __name__ == "__main__":
         command = [sys.executable, "-m", "caravel", "user", "issue", "ada", f"--output={user_file}"]
         subprocess.run([*command, f"--cluster={cluster.cluster_file}"], check=True)
         run = client.submit([process_region.bind(user_file, i) for i in range(TASK_COUNT)])
-        outcome = get_run_outcome(run, timeout_s=45)
+        outcome = get_run_outcome(run)
         print({info.stall_reason for info in client.list_runs()})
     exit_with_verdict(list(range(TASK_COUNT)), outcome)

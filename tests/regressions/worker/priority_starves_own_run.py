@@ -6,13 +6,13 @@ With --control all runs have priority 0, and the same stream only delays the run
 
 import time
 
-from _support import IS_CONTROL, MIB, exit_with_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict
 
 import caravel
 
 STREAM_PRIORITY = 0 if IS_CONTROL else 1
 STREAM_RUN_COUNT = 8  # The unfinished runs of the stream.
-DURATION_S = 120
+DURATION_S = 2 * HANG_TIMEOUT_S  # The stream must first use the slots for 30 s.
 
 
 @caravel.task
@@ -35,7 +35,7 @@ def main():
         run = client.submit(process_tile.map(range(10)))  # It takes 0.5 s on an idle cluster.
         deadline = time.monotonic() + DURATION_S
         while time.monotonic() < deadline and not run.get_status().is_final:
-            stream.pop(0).wait(timeout=60)
+            stream.pop(0).wait(timeout=HANG_TIMEOUT_S)
             stream.append(submit_stream_run())
         info = run.get_info()
     exit_with_verdict("10 tasks committed", f"{info.committed_count} tasks committed")

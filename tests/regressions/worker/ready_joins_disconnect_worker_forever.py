@@ -11,14 +11,13 @@ import tempfile
 import time
 from pathlib import Path
 
-from _support import IS_CONTROL, MIB, exit_with_verdict, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, wait_until
 
 import caravel
 
 RUN_COUNT = 8 if IS_CONTROL else 16
 INPUT_COUNT = 5999
 OUTPUT_SIZE = 4000
-RECOVERY_TIMEOUT_S = 90
 
 
 @caravel.task(checkpoint=True)
@@ -47,7 +46,7 @@ def main():
             wait_until(lambda: len(os.listdir(directory)) == len(runs))
         cluster.restart_node("worker-0")  # SIGKILL, then a new process.
         Path(directory, "gate").touch()
-        deadline, completed_count = time.monotonic() + RECOVERY_TIMEOUT_S, 0
+        deadline, completed_count = time.monotonic() + HANG_TIMEOUT_S, 0
         for run in runs:
             try:
                 result = run.result(timeout=max(deadline - time.monotonic(), 1))

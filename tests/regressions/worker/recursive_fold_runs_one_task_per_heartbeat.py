@@ -12,8 +12,8 @@ The default has outputs of 60 kB, and passes on 0.4.0. `--large` has tiles of 2 
 import sys
 import time
 
-from _serial_tasks import RUN_TIMEOUT_S, exit_with_concurrency_verdict
-from _support import IS_CONTROL, start_cluster
+from _serial_tasks import exit_with_concurrency_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, start_cluster, wait_for_run
 
 import caravel
 
@@ -53,5 +53,6 @@ def fold_days(day_count):
 
 with start_cluster(slots=8, memory_limit=64 * 2**20) as cluster, cluster.connect() as client:
     run = client.submit(fold_days.bind(count_days.bind()))
-    assert run.result(RUN_TIMEOUT_S) == DAY_COUNT * TILE_COUNT
+    wait_for_run(run)
+    assert run.result(HANG_TIMEOUT_S) == DAY_COUNT * TILE_COUNT
     exit_with_concurrency_verdict(run, "load_tile", DAY_COUNT * TILE_COUNT)

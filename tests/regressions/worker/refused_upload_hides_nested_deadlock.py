@@ -12,7 +12,7 @@ import tempfile
 
 from _namespaces import enter_namespaces, list_free_mib, start_cluster_on_disks
 from _nodes import run_cli
-from _support import IS_CONTROL, MIB, describe_call, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, describe_call, report_outcome, wait_until
 
 import caravel
 
@@ -42,7 +42,7 @@ def main():
         large_run = client.submit(caravel.task(os.urandom).bind((1 if IS_CONTROL else 130) * MIB))
         wait_until(lambda: (info := large_run.get_info()).status.is_final or info.stall_reason)
         run = client.submit(process_region.bind(f"{path}/ada.toml"))
-        outcome = describe_call(lambda: run.result(timeout=40))
+        outcome = describe_call(lambda: run.result(timeout=HANG_TIMEOUT_S))
         print(f"free_mib={list_free_mib(disks)}")
     return report_outcome("result=1", outcome)
 

@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from _nodes import get_leader, list_replicas
-from _support import IS_CONTROL, MIB, exit_with_verdict, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, wait_until
 
 import caravel
 
@@ -21,7 +21,6 @@ SLOT_COUNT = 72
 RUN_COUNT = 40 if IS_CONTROL else SLOT_COUNT
 TILE_COUNT = 4400
 OUTAGE_S = 20
-RECOVERY_TIMEOUT_S = 90
 
 
 @caravel.task
@@ -63,14 +62,12 @@ def main():
             return sum(info.committed_count for info in client.list_runs(limit=None))
 
         try:
-            wait_until(
-                lambda: time.sleep(1) or count_committed_tasks() > RUN_COUNT, RECOVERY_TIMEOUT_S
-            )
+            wait_until(lambda: time.sleep(1) or count_committed_tasks() > RUN_COUNT, HANG_TIMEOUT_S)
             got = "the runs resume"
         except TimeoutError:
             log_text = Path(cluster.directory, "logs", "worker-0.log").read_text()
             got = (
-                f"{count_committed_tasks()} tasks committed {RECOVERY_TIMEOUT_S} s after the outage; "
+                f"{count_committed_tasks()} tasks committed {HANG_TIMEOUT_S} s after the outage; "
                 f"the worker closed {log_text.count('max_write_buffer_size')} connections"
             )
     exit_with_verdict("the runs resume", got)

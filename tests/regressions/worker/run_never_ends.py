@@ -18,14 +18,18 @@ from concurrent.futures import ThreadPoolExecutor
 
 from _live_files import glob_paths
 from _nodes import kill_node, list_nodes, read_command_output
-from _support import IS_CONTROL, exit_with_verdict, poll_until, start_cluster_with_directory
+from _support import (
+    HANG_TIMEOUT_S,
+    IS_CONTROL,
+    exit_with_verdict,
+    poll_until,
+    start_cluster_with_directory,
+)
 
 import caravel
 
-WAIT_TIMEOUT_S = 90
 
-
-def describe_end(label, run, timeout_s=WAIT_TIMEOUT_S):
+def describe_end(label, run, timeout_s=HANG_TIMEOUT_S):
     try:
         print(f"{label}: {run.wait(timeout_s).value}")
         return None
@@ -119,6 +123,6 @@ def check_lost_blob():
 
 if __name__ == "__main__":
     checks = {"K48": check_nested_runs, "K49": check_fork, "K50": check_lost_blob}
-    checks["K49_obstore"] = lambda: check_fork_after_obstore(read_object_size, WAIT_TIMEOUT_S)
+    checks["K49_obstore"] = lambda: check_fork_after_obstore(read_object_size, HANG_TIMEOUT_S)
     checks["K49_polling"] = lambda: check_fork_after_obstore(wait_with_progress_checks, 30)
     exit_with_verdict(None, checks[sys.argv[1]]())

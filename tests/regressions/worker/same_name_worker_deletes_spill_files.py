@@ -10,7 +10,7 @@ import sys
 import time
 
 from _deployment import Cluster
-from _support import IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
 
 import caravel
 
@@ -55,17 +55,16 @@ def main():
             tiles = [load_tile.bind(index, str(call_directory)) for index in range(TILE_COUNT)]
             headers = wait_for_file.bind(read_headers.bind(*tiles), str(cluster.root))
             run = client.submit(compare_headers.bind(headers, *tiles))
-            wait_until((cluster.root / "waiting").exists, 60, "the waiting task")
+            wait_until((cluster.root / "waiting").exists, description="the waiting task")
             cluster.start_process("worker-second", *options, "other" if IS_CONTROL else "host")
             second = cluster.processes["worker-second"]
             wait_until(
                 lambda: cluster.read_output("worker-second") or second.poll() is not None,
-                30,
-                "the start",
+                description="the start",
             )
             (cluster.root / "continue").touch()
             try:
-                outcome = run.result(90)
+                outcome = run.result(HANG_TIMEOUT_S)
             except caravel.CaravelError as error:
                 outcome = f"{type(error).__name__}: {error}"[:200]
         got = {"outcome": outcome, "call_count": len(list(call_directory.iterdir()))}

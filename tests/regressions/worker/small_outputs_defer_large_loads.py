@@ -8,8 +8,8 @@ counts them. The tiles then wait for the frontier. 0.4.0 passes.
 
 import time
 
-from _serial_tasks import RUN_TIMEOUT_S, exit_with_concurrency_verdict
-from _support import IS_CONTROL, start_cluster
+from _serial_tasks import exit_with_concurrency_verdict
+from _support import HANG_TIMEOUT_S, IS_CONTROL, start_cluster, wait_for_run
 
 import caravel
 
@@ -42,5 +42,6 @@ for index in range(TILE_COUNT):
 
 with start_cluster(slots=8, memory_limit=32 * 2**20) as cluster, cluster.connect() as client:
     run = client.submit(total)
-    assert run.result(RUN_TIMEOUT_S) == TILE_COUNT
+    wait_for_run(run)
+    assert run.result(HANG_TIMEOUT_S) == TILE_COUNT
     exit_with_concurrency_verdict(run, "load_tile", TILE_COUNT)

@@ -13,7 +13,7 @@ has room, and is healthy afterwards (WRK20).
 import sys
 import time
 
-from _support import IS_CONTROL, exit_with_verdict, get_run_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, get_run_outcome, wait_until
 from _worker_disks import MIB, enter_mount_namespace, freeze_disk, start_worker_on_disk
 
 import caravel
@@ -41,11 +41,11 @@ if __name__ == "__main__":
         cluster.connect() as client,
         start_worker_on_disk(cluster, WORKER_COUNT) as disk,
     ):
-        client.submit(measure_tiles.bind([])).result(120)
+        client.submit(measure_tiles.bind([])).result(HANG_TIMEOUT_S)
         wait_until(lambda: len(list(disk.glob("scratch*"))) == WORKER_COUNT)
         time.sleep(2)
         with freeze_disk(disk):
             run = client.submit(measure_tiles.bind(load_tile.map(range(TILE_COUNT))))
             time.sleep(STALL_DURATION_S)
-        outcome = get_run_outcome(run, timeout_s=120)
+        outcome = get_run_outcome(run)
     exit_with_verdict(TILE_COUNT * TILE_SIZE, outcome)

@@ -14,6 +14,7 @@ import time
 
 from _nodes import run_cli
 from _support import (
+    HANG_TIMEOUT_S,
     IS_CONTROL,
     MIB,
     append_line,
@@ -84,7 +85,7 @@ def main():
                 break
             time.sleep(0.2)
         (path / "released").touch()
-        assert run.result(timeout=120) == list(range(TASK_COUNT))
+        assert run.result(timeout=HANG_TIMEOUT_S) == list(range(TASK_COUNT))
         return report_outcome(
             "concurrent_count=1", f"concurrent_count={count_concurrent_tasks(path)}"
         )

@@ -10,13 +10,13 @@ Default: the stream's tasks fail. --cancel: each run is cancelled and replaced w
 import sys
 import time
 
-from _support import IS_CONTROL, exit_with_verdict, start_cluster
+from _support import HANG_TIMEOUT_S, IS_CONTROL, exit_with_verdict, start_cluster
 
 import caravel
 
 IS_CANCELLED = "--cancel" in sys.argv and not IS_CONTROL
 STREAM_RUN_COUNT = 8
-DURATION_S = 300
+DURATION_S = 2 * HANG_TIMEOUT_S
 
 
 @caravel.task(retries=0)
@@ -44,7 +44,7 @@ if __name__ == "__main__":
             if IS_CANCELLED:
                 time.sleep(1)
                 oldest_run.cancel()
-            oldest_run.wait(timeout=120)
+            oldest_run.wait(timeout=HANG_TIMEOUT_S)
             stream.append(submit_stream_run(client))
         info = run.get_info()
     exit_with_verdict("10 tasks committed", f"{info.committed_count} tasks committed")

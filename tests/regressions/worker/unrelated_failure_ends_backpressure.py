@@ -9,7 +9,7 @@ failure, the run's required size is the sum of all its outputs, so no load waits
 
 import time
 
-from _support import IS_CONTROL, exit_with_verdict
+from _support import IS_CONTROL, exit_with_verdict, wait_for_run
 from _worker_disks import MIB, enter_mount_namespace, start_worker_on_disk
 
 import caravel
@@ -47,7 +47,7 @@ if __name__ == "__main__":
         for index in range(TILE_COUNT):
             total = add_tile.bind(total, load_tile.bind(index))
         run = client.submit([metadata, total], finish_branches=True)
-        run.wait(300)
+        wait_for_run(run)
         print({(item.task_name, item.failure.type_name) for item in run.list_failures()})
         outcome = run.get_partial_result()[1]
     exit_with_verdict(TILE_COUNT * TILE_SIZE, outcome)

@@ -7,7 +7,7 @@
 import sys
 
 from _nodes import run_cli
-from _support import IS_CONTROL, report_outcome, start_cluster_with_client
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, start_cluster_with_client
 
 import caravel
 
@@ -30,7 +30,7 @@ def main():
         run_cli(cluster, "user", "issue", "ada", f"--output={path / 'ada.toml'}").check_returncode()
         node = caravel.task(submit_nested_runs).bind(f"{path}/ada.toml", ["gpu", "default"])
         try:
-            got = client.submit(node).result(timeout=100)
+            got = client.submit(node).result(timeout=HANG_TIMEOUT_S)
         except caravel.RunTimeoutError:
             got = "no result"
         return report_outcome("completed", got)

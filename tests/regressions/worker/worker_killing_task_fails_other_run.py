@@ -14,6 +14,7 @@ import time
 
 from _nodes import list_workers
 from _support import (
+    HANG_TIMEOUT_S,
     IS_CONTROL,
     MIB,
     describe_call,
@@ -59,7 +60,7 @@ def main():
             kill_count += 1
             cluster.restart_node(worker.name)
         print(f"{kill_count=} harmful run: {describe_call(harmful_run.result)}")
-        outcome = describe_call(lambda: len(harmless_run.result(60)))
+        outcome = describe_call(lambda: len(harmless_run.result(HANG_TIMEOUT_S)))
     return report_outcome(f"result={OUTPUT_SIZE}", outcome)
 
 

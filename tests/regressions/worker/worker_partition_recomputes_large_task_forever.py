@@ -11,6 +11,7 @@ import time
 
 from _namespaces import drop_packets, enter_network_namespace
 from _support import (
+    HANG_TIMEOUT_S,
     IS_CONTROL,
     count_lines,
     describe_run,
@@ -19,8 +20,6 @@ from _support import (
 )
 
 import caravel
-
-TIMEOUT_S = 90
 
 
 @caravel.task(cpus=1 if IS_CONTROL else 4)
@@ -52,7 +51,7 @@ def main():
         run = client.submit(
             caravel.task(sum).bind([measure_tile.bind(scene, index) for index in range(8)])
         )
-        outcome = describe_run(run, TIMEOUT_S)
+        outcome = describe_run(run, HANG_TIMEOUT_S)
         print(f"load_scene has execution_count={count_lines(directory / 'executions')}")
     return report_outcome("result=1600028", outcome)
 

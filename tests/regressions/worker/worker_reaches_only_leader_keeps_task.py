@@ -11,7 +11,7 @@ import os
 import sys
 
 from _remote_machine import REMOTE_HOST, STORE_PORTS, run_command, start_machines
-from _support import IS_CONTROL, describe_call, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, describe_call, report_outcome, wait_until
 
 import caravel
 
@@ -36,7 +36,7 @@ def main():
         run_command("nft", "-f", "-", input=f"table inet partition {{\n{chain}\n}}\n")
         (directory / "released").touch()
         machines.start_worker("local")
-        outcome = describe_call(lambda: len(run.result(75)))
+        outcome = describe_call(lambda: len(run.result(HANG_TIMEOUT_S)))
         print(f"stall_reason={run.get_info().stall_reason!r}")
     return report_outcome("result=100000", outcome)
 
