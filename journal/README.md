@@ -125,6 +125,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [client-context](client-context.md): Directory, variables, options and package versions.
 - [intermediates-in-memory](intermediates-in-memory.md): Remainders, masked digests, output format versions and views.
 - [item-edges](item-edges.md): `node[key]` and Dask's exchanges move only their pieces.
+- [continent](continent.md): A million tasks with 20,000,000 pieces: the client's cost, and what limits the run.
 - [fused-branches](fused-branches.md): Cheap branches of a Dask chunk become one task.
 - [byte-stable-serialization](byte-stable-serialization.md): Equal bytes for equal values.
 - [code-shipping](code-shipping.md): Modules and classes. *Partly superseded* by live-state.
