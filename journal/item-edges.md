@@ -15,6 +15,7 @@ had the same tasks: a shuffle of 5,000 partitions had 322,449.
 4. **Bundles.** A reader sends one request to each holder, up to 1,024 parts or 16 MiB. The holder verifies the parts, copies them into one object, and answers with its size and digest.
    That object then moves like any other, with flow control, TLS and spilling. A part that fails in any way is fetched as a whole output, and only that fetch reports a loss.
 5. **Seeds.** The compiler orders the graph with a node for each item, as before, and keeps those positions in `Plan.seed_positions`. A reader that calls a library's `__getitem__` first takes the item's seed.
+   The items that only one wide reader uses are implicit in that order: see [continent.md](continent.md).
 6. **Prices.** A commit lists the sizes of up to 32 parts, and otherwise placement takes the mean. A reader's parts count as one private input on each holder.
 
 An item stays a task, which reads only its part, if it is a result, has over 16 readers, or has items of its own. It also stays one if the user's own `__getitem__` may run, since each `node[key]` copies the globals anew.

@@ -87,7 +87,7 @@ That run also had a `gc.collect()` after each archiving, to free the leader's re
 | Saturated | 1.83 | 1.82 |
 
 At full size, its 1,002,858 tasks and 20,000,000 pieces were accepted, and no replica was blocked for 40 ms until the run was cancelled after 390 commits. It has not run to its end.
-The client took 355 s on saturated cores, where the whole run should take 63 s on 250 workers. So its slowdown will be far above 1.5 until the client needs no node for each piece.
+The client took 355 s on saturated cores, where the whole run should take 63 s on 250 workers. So its slowdown will be far above 1.5 until the client needs no node for each piece. [continent.md](continent.md) continues this.
 
 ## What stands in the way
 
