@@ -44,7 +44,7 @@ String keys gain as much as indices, and keys that differ within a reader about 
 | Start the traversal again after a second use | Not built. The encoder has stored literals by then. |
 | Replace a list of items by one object in `bind` | Not built. It would free the nodes, and with them the collector's time. But an item's identity decides its sharing, seeds and fingerprint. |
 | A smaller `ItemNode` | Not built. It inherits 13 slots and needs 5, so `Node` would have to become two classes. |
-| Shared rows in the leader's validation and indexing | Not built. Scaled from two sets, those take 10 s each, of which the edges are over half. |
+| Shared rows in the leader's validation and indexing | Not built. Scaled from two sets, those take 10 s each, with their cost per task. |
 
 A piece takes 0.7 µs to build without the collector, 0.85 with the benchmark's threshold, and 1.9 with Python's default. In a heap of 20,000,000 it takes about twice that.
 
