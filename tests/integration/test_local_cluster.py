@@ -14,6 +14,7 @@ import psutil
 import pytest
 
 import caravel
+from caravel.cluster import local
 from caravel.cluster.inspection import probe_replicas
 from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
 from caravel.protocol.client_messages import CLIENT_CHANNEL
@@ -170,6 +171,19 @@ def test_directory_is_locked_and_reopens_with_its_old_ports_taken(tmp_path):
     cluster.cluster_file.unlink()
     with pytest.raises(ConfigurationError, match="has replica data"):
         caravel.LocalCluster(directory=tmp_path)
+
+
+def test_added_worker_is_awaited_unless_the_store_has_no_leader(monkeypatch):
+    monkeypatch.setattr(local, "_RESTART_TIMEOUT_S", 0)
+    with caravel.LocalCluster(workers=0, shards=1) as cluster:
+        with monkeypatch.context() as patches:  # A busy machine can cause an election.
+            patches.setattr(local, "find_leaders", lambda reports: {"store-0-0"})
+            assert cluster.add_worker(slots=1).address
+        for node in cluster.list_nodes():
+            if node.role == "store":
+                os.kill(node.pid, signal.SIGKILL)
+        monkeypatch.setattr(local, "_START_TIMEOUT_S", 3600)
+        assert not cluster.add_worker(slots=1).address
 
 
 def test_dead_nodes_are_reaped_listed_and_restarted_on_request():

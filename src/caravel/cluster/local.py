@@ -149,7 +149,7 @@ class LocalCluster:
         if isinstance(node.spec, StoreSpec):
             self._wait_until_ready([node])
         else:
-            self.launcher.wait_until_ready([node], _RESTART_TIMEOUT_S)
+            self._wait_for_registration(node)
 
     def add_worker(
         self,
@@ -170,7 +170,7 @@ class LocalCluster:
         (node,) = self._start_workers(
             1, pool, slots, memory_limit, parse_resources(resources), cache
         )
-        self.launcher.wait_until_ready([node], _RESTART_TIMEOUT_S)
+        self._wait_for_registration(node)
         return _describe_node(node, is_leader=False)
 
     def _predict_first_request(self) -> SpawnerRequest:
@@ -241,6 +241,17 @@ class LocalCluster:
         return len(find_leaders(reports)) == len(config.shards) and all(
             report.status and (report.status.is_log_verified or report.status.is_disk_full)
             for report in reports
+        )
+
+    def _wait_for_registration(self, worker: NodeProcess) -> None:
+        """Wait for a slow start, but not for a shard without a leader."""
+        config = load_cluster_config(self.cluster_file)
+        poll_until(
+            lambda: (
+                self.launcher.wait_until_ready([worker], _RESTART_TIMEOUT_S)
+                or len(find_leaders(probe_replicas(config))) < len(config.shards)
+            ),
+            _START_TIMEOUT_S,
         )
 
     def _wait_until_ready(self, nodes: list[NodeProcess]) -> None:
