@@ -11,7 +11,7 @@ import sys
 import time
 
 from _deployment import Cluster
-from _support import IS_CONTROL, poll_until, report_outcome, wait_until
+from _support import IS_CONTROL, poll_until, report_outcome
 
 ROUND_COUNT = 7
 
@@ -42,7 +42,7 @@ def main():
             cluster.wait_until_healthy()
             worker_name = f"worker{round_index}"
             cluster.start_worker(worker_name)
-            wait_until(lambda: "ready" in cluster.read_output(worker_name), description=worker_name)
+            assert cluster.wait_for_start(worker_name)
             running_names += terminate_processes(cluster, [worker_name])
             running_names += terminate_processes(cluster, list(cluster.processes))
             if running_names:

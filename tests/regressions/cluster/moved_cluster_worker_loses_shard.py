@@ -11,7 +11,7 @@ import time
 import urllib.request
 
 from _deployment import Cluster, read_config, write_config
-from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -44,9 +44,7 @@ def main():
         (metrics_address,) = cluster.allocate_addresses(1)
         options = ["--slots", 2, "--memory-limit", "256MiB", "--metrics-address", metrics_address]
         cluster.start_process("worker", "worker", *options)
-        wait_until(
-            lambda: " is " in cluster.read_output("worker"), description="the worker's start"
-        )
+        assert cluster.wait_for_start("worker")
         time.sleep(3)
         for replica_index in range(3):
             cluster.start_replica(1, replica_index)

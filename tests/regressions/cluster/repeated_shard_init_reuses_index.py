@@ -12,7 +12,7 @@ import shutil
 import sys
 
 from _deployment import Cluster
-from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -33,7 +33,7 @@ def initialize_shard(cluster, cluster_file):
     for replica_index in range(3):
         name = f"store-{cluster_file.parent.name}-{replica_index}"
         cluster.start_replica(shard_index, replica_index, cluster_file, name)
-        wait_until(lambda: "ready" in cluster.read_output(name), description=name)
+    cluster.wait_until_healthy(cluster_file)
     return shard_index
 
 

@@ -16,5 +16,8 @@ with Cluster() as cluster:
     if not IS_CONTROL:
         cluster.run_command("shard", "init", ",".join(cluster.allocate_addresses(3)))
     cluster.start_replica(0, 3)
-    outcome = wait_until(lambda: cluster.read_output("store-0-3"), description="its output").strip()
-sys.exit(report_outcome("replica 3 to start", outcome, "is ready" in outcome))
+    is_started = cluster.wait_for_start("store-0-3")
+    if is_started:
+        wait_until(lambda: cluster.list_replicas()[3]["state"] == "follower")
+    outcome = cluster.read_output("store-0-3").strip()
+sys.exit(report_outcome("replica 3 to start", outcome, is_started))

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from _bucket import serve_bucket
 from _deployment import Cluster
-from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, report_outcome
 
 import caravel
 
@@ -59,10 +59,7 @@ def main():
         cluster.start_replica(1, 2)
         cluster.wait_until_healthy()
         cluster.start_replica(1, 2, retired_file, name="store-retired")
-        wait_until(
-            lambda: "ready" in cluster.read_output("store-retired"),
-            description="the retired replica",
-        )
+        assert cluster.wait_for_start("store-retired")
 
         wrong_address = cluster.allocate_addresses(1)[0] if IS_CONTROL else shards[1][2]
         cluster.stop_process("store-0-2")

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -21,6 +22,8 @@ from _probes import repeat_after_timeout
 from _support import HANG_TIMEOUT_S, wait_until
 
 PORT_RANGE = range(27000, 28000)  # Above the ports of `LocalCluster`.
+# A command reports its node once, after at most 5 s.
+_START_PATTERN = re.compile(" is (ready at|waiting for the store)")
 
 
 class Cluster:
@@ -97,6 +100,15 @@ class Cluster:
 
     def read_output(self, name):
         return (self.root / f"{name}.out").read_text()
+
+    def wait_for_start(self, name):
+        """Return whether the command runs its node, and not whether that node is ready."""
+        process = self.processes[name]
+        wait_until(
+            lambda: _START_PATTERN.search(self.read_output(name)) or process.poll() is not None,
+            description=f"the start of {name=}",
+        )
+        return process.poll() is None
 
     def stop_process(self, name, signal_number=signal.SIGTERM):
         process = self.processes.pop(name)
