@@ -180,6 +180,15 @@ async def test_wrong_access_key_is_reported_without_the_secret(tmp_path, s3_serv
     assert "wrong-secret" not in f"{raised.value} {problem}"
 
 
+@run_in_event_loop
+async def test_missing_bucket_is_reported(tmp_path, s3_server):
+    config = msgspec.structs.replace(s3_server.config, bucket="misspelled")
+    async with open_blob_shard(tmp_path, config) as shard:
+        service = shard.replicas[0].service
+        await wait_until_async(service.describe_problem)
+        assert "bucket='misspelled' does not exist" in service.describe_problem()
+
+
 def test_credentials_file_may_start_with_a_byte_order_mark(tmp_path):
     path = tmp_path / "key.toml"
     path.write_text('access_key_id = "a"\r\nsecret_access_key = "b"', "utf-8-sig")

@@ -128,7 +128,7 @@ class ObjectStorage:
         get_peer_links: Callable[[], list[BlobLink]],
     ) -> None:
         self.keys = ObjectKeyCache(get_peer_links)
-        self.access_problem: str | None = None  # The bucket refuses the key, or hides objects.
+        self.access_problem: str | None = None  # Why the bucket's settings cannot work.
         self._bucket = bucket
         self._reader = BucketReader(bucket)
         self._hedger = RequestHedger(MAX_CONCURRENT_BUCKET_UPLOADS)
@@ -181,7 +181,7 @@ class ObjectStorage:
             with translate_errors():
                 await self._bucket.put_async(key, _PROBE_DATA)
         except OSError as error:
-            await self._check_access_key(key)
+            await self._check_settings(key)
             return error
         try:
             with translate_errors():
@@ -202,7 +202,7 @@ class ObjectStorage:
         self.access_problem = None
         return None
 
-    async def _check_access_key(self, key: str) -> None:
+    async def _check_settings(self, key: str) -> None:
         """A bucket that is down, or that refuses only writes, is no fault of this replica."""
         try:
             with translate_errors():
@@ -211,6 +211,12 @@ class ObjectStorage:
             if isinstance(error.__cause__, PermissionDeniedError | UnauthenticatedError):
                 self.access_problem = (
                     f"the bucket refuses the access key of `credentials_file`: {error.strerror}"
+                )
+            # obstore raises `FileNotFoundError` for a missing key too, with S3's reply as its text.
+            elif "<Code>NoSuchBucket</Code>" in str(error):
+                self.access_problem = (
+                    f"bucket={self._bucket.config['bucket']!r} does not exist; create it, or "
+                    "correct `bucket` and `endpoint` in the cluster file and restart the replica"
                 )
 
     async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
