@@ -74,10 +74,14 @@ def describe_value(value):
         return type(value).__name__, value.shape, np.ma.filled(value, -1).tobytes()
     if isinstance(value, xr.DataArray):
         return repr(value.to_dict())
-    if isinstance(value, (pd.DataFrame, pd.Series)):
-        return type(value).__name__, value.to_csv()
     if isinstance(value, pa.Table):
         return value.to_pydict()
+    if isinstance(value, rasterio.CRS):  # Up to 0.4.0 it has rasterio's pickle, and another `repr`.
+        return value.to_epsg()
+    if isinstance(value, geopandas.GeoSeries):
+        return value.crs.to_epsg(), value.to_wkb().tolist()
+    if isinstance(value, (pd.DataFrame, pd.Series)):
+        return type(value).__name__, value.to_csv()
     if type(value).__name__ == "Tile":
         return describe_value(vars(value))
     return sorted(value) if isinstance(value, set) else repr(value)
