@@ -92,6 +92,15 @@ def test_tasks_leave_a_worker_whose_import_hangs_and_execute_once(tmp_path):
     source = f"import time\nopen({str(marker_path)!r}, 'w').close()\ntime.sleep(3600)"
     (tmp_path / "iniconfig.py").write_text(source)
     environment = os.environ | {"PYTHONPATH": str(tmp_path)}
+
+    def run_batch_and_find_marker():
+        """On a busy machine, a batch can end before the import has started."""
+        log_path.write_text("")
+        nodes = [record_execution.bind(str(log_path), index) for index in range(8)]
+        assert client.submit(nodes).result(timeout=60) == ["iniconfig"] * 8
+        assert sorted(map(int, log_path.read_text().split())) == list(range(8))
+        return marker_path.exists()
+
     with caravel.LocalCluster(workers=1, slots=2, replicas=1) as cluster:
         command = [sys.executable, "-m", "caravel", "worker", "--name=hung", "--slots=2"]
         command += ["--memory-limit=256MiB", f"--cluster={cluster.cluster_file}"]
@@ -99,9 +108,7 @@ def test_tasks_leave_a_worker_whose_import_hangs_and_execute_once(tmp_path):
             try:
                 arguments = "nodes", "--cluster", cluster.cluster_file
                 wait_until(lambda: "hung" in run_caravel(*arguments).stdout)
-                nodes = [record_execution.bind(str(log_path), index) for index in range(8)]
-                assert client.submit(nodes).result(timeout=60) == ["iniconfig"] * 8
+                wait_until(run_batch_and_find_marker, TIMEOUT_S)
             finally:
                 worker.kill()
-    assert marker_path.exists()
     assert sorted(map(int, log_path.read_text().split())) == list(range(8))
