@@ -49,6 +49,8 @@ def install_wheel(directory, name, version, **options):
 
 
 class PackageIndex(http.server.ThreadingHTTPServer):
+    request_queue_size = 256  # uv opens 50 connections, and a dropped one has a long backoff.
+
     def __init__(self):
         super().__init__(("127.0.0.1", 0), _RequestHandler)
         self.url = f"http://127.0.0.1:{self.server_port}/simple"

@@ -5,7 +5,6 @@ import contextlib
 import json
 import os
 import random
-import socket
 import subprocess
 from http.client import HTTPConnection
 from pathlib import Path
@@ -15,7 +14,7 @@ from obstore.exceptions import BaseError
 
 from caravel.configuration.cluster_file import ObjectStorageConfig
 from caravel.store.blobs.object_storage import open_bucket
-from tests.port_locks import try_lock_port
+from tests.port_locks import allocate_port
 from tests.support import wait_until
 
 BUCKET_NAME = "caravel"
@@ -26,19 +25,12 @@ PORT_OPTIONS = [
 ]
 
 
-def _allocate_port(host):
-    while True:
-        with socket.create_server((host, 0)) as server:
-            if try_lock_port(port := server.getsockname()[1]):
-                return port
-
-
 class S3Server:
     def __init__(self, directory):
         self.directory = directory
-        # On an address of its own, no other test takes its ports while it is stopped.
         self.host = f"127.83.{random.randrange(256)}.{random.randrange(1, 255)}"
-        self.ports = {option: _allocate_port(self.host) for option in PORT_OPTIONS}
+        # SeaweedFS also listens on 127.0.0.1, where an ephemeral port may be a cluster's.
+        self.ports = {option: allocate_port() for option in PORT_OPTIONS}
         self.secret = os.urandom(20).hex()
         identity = {
             "name": "store",

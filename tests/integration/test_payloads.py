@@ -19,7 +19,7 @@ from caravel.protocol.identifiers import get_worker_address
 from caravel.protocol.limits import GIB, KIB, MIB
 from tests.faults.harness.patches import extend_silence_limit, start_patched_cluster
 from tests.probes import wait_for_metrics
-from tests.support import find_paths, wait_until
+from tests.support import HANG_TIMEOUT_S, find_paths, wait_until
 
 TIMEOUT_S = 200
 HELD_RESOURCE_METRICS = ["objects", "object_memory_bytes", "spill_file_bytes", "active_fetches"]
@@ -132,9 +132,9 @@ def test_output_over_two_gibibytes_moves_between_workers(tmp_path):
     readers = [sum_elements.bind([array], tmp_path / "barrier") for _ in range(2)]
     with start_cluster(workers=2, slots=1, memory_limit=64 * MIB) as (cluster, client):
         run = client.submit(readers)
-        wait_until(lambda: sum_metric(cluster, "fetches_total"), TIMEOUT_S)
+        wait_until(lambda: sum_metric(cluster, "fetches_total"), HANG_TIMEOUT_S)
         (tmp_path / "barrier").touch()
-        assert run.result(TIMEOUT_S) == [3 * size // 8] * 2
+        assert run.result(HANG_TIMEOUT_S) == [3 * size // 8] * 2
         assert sum_metric(cluster, "failed_fetches_total") == 0
 
 

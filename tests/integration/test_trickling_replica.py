@@ -19,7 +19,7 @@ async def test_reads_continue_on_a_faster_replica(tmp_path, monkeypatch, sizes):
     blobs, offsets, lock = dict(map(generate_blob, sizes)), [], asyncio.Lock()
     async with open_blob_shard(tmp_path) as shard:
         await shard.save_blobs(blobs)
-        await wait_until_async(lambda: all(shard.count_copies(x) == 3 for x in blobs))
+        await wait_until_async(lambda: all(shard.count_copies(x) == 3 for x in blobs), 180)
         storage = shard.replicas[shard.client._order_replicas(0, next(iter(blobs))[1])[0]]
         storage = storage.service._storage
 
