@@ -17,6 +17,7 @@ import pytest
 from xdist.scheduler import LoadScheduling
 
 from caravel.configuration.machine_capacity import get_cpu_capacity, get_memory_capacity
+from caravel.executor.cpu_priority import SESSION_NICENESS_INTERVAL_MS, lower_session_priority
 
 DURATIONS_PATH = Path(__file__).with_name("durations.json")
 LONG_TEST_DURATION_S = 10
@@ -26,6 +27,9 @@ MAX_BATCH_DURATION_S = 20
 MEMORY_SIZE_PER_PROCESS = 2 << 30  # With its clusters.
 # A host that withheld half of the CPU time has slowed a test by a factor of 7.5.
 TIMEOUT_FACTOR = 30
+# Linux divides the CPU time among sessions. In a common one, a test's subprocesses compete with
+# all other tests for the share of one cluster. At a niceness of 0, tests would starve executors.
+SESSION_NICENESS = 10
 MAX_START_DELAY_S = 30
 RUN_QUEUE_POLL_INTERVAL_S = 1
 
@@ -160,7 +164,11 @@ def pytest_addoption(parser):
 
 
 def pytest_configure(config):
-    if (path := config.getoption("write_durations")) and not hasattr(config, "workerinput"):
+    if hasattr(config, "workerinput"):
+        os.setsid()
+        while not lower_session_priority(os.getpid(), SESSION_NICENESS):
+            time.sleep(SESSION_NICENESS_INTERVAL_MS / 1000)
+    elif path := config.getoption("write_durations"):
         config.pluginmanager.register(DurationRecorder(path))
     if count := config.getoption("max_runnable_per_core"):
         config.pluginmanager.register(StartThrottle(count * os.cpu_count()))

@@ -30,7 +30,8 @@ def get_task_session(cluster):
 def test_executors_of_a_separate_worker_have_a_session_with_a_lower_priority():
     with caravel.LocalCluster(workers=0, shards=1) as cluster:
         arguments = "worker", "--slots=1", f"--cluster={cluster.cluster_file}"
-        with subprocess.Popen([sys.executable, "-m", "caravel", *arguments]) as worker:
+        command = [sys.executable, "-m", "caravel", *arguments]
+        with subprocess.Popen(command, start_new_session=True) as worker:
             try:
                 session_id = get_task_session(cluster)
                 wait_until(lambda: read_session_niceness(session_id) == 12)
