@@ -119,6 +119,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [shared-memory](shared-memory.md): Views, memory maps and untracked writes.
 - [shared-arguments](shared-arguments.md): Objects that several arguments share.
 - [equal-inputs](equal-inputs.md): Loading a shared input once, and moving a literal once for many runs.
+- [large-literals](large-literals.md): The cost of submitting an array in memory.
 - [shared-model](shared-model.md): One model for thousands of tasks.
 - [live-state](live-state.md): A task equals its direct call. *Partly superseded* by modules-by-value.
 - [change-detection](change-detection.md): Changes between binds.

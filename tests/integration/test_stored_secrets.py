@@ -26,6 +26,13 @@ def test_submission_with_the_clients_secret_is_refused(cluster, client, route, f
         client.submit(node if route == "argument" else node.bind())
 
 
+def test_secret_at_the_end_of_one_of_several_large_arguments_is_refused(cluster, client):
+    secret = load_cluster_config(cluster.cluster_file).credentials.secret
+    nodes = [caravel.task(len).bind(bytes(10_000_000) + suffix) for suffix in (b"", b"1", secret)]
+    with pytest.raises(caravel.SerializationError, match="secret of this client's cluster file"):
+        client.submit(nodes)
+
+
 def test_variable_with_the_clients_secret_is_refused(cluster, client):
     variables = {"CLUSTER_TEXT": cluster.cluster_file.read_text()}
     with pytest.raises(caravel.SerializationError, match="secret of this client's cluster file"):

@@ -1,12 +1,12 @@
 """Keeps the client's own secret out of its submissions."""
 
 import base64
-import itertools
 import zlib
 from typing import TYPE_CHECKING
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.run_metadata import decode_metadata
+from caravel.serialization.literals.large_bytes import contains_bytes, map_in_threads
 from caravel.serialization.modules.stored_environment import decode_environment
 from caravel.transport.credentials import Credentials
 
@@ -28,10 +28,13 @@ def refuse_own_secret(graph: "CompiledGraph", credentials: Credentials) -> None:
     }
     compressed_parts = *compressed_sources, decode_metadata(plan.metadata).compressed_task_keys
     parts = map(zlib.decompress, filter(None, compressed_parts))
-    for data in itertools.chain([plan.arguments, plan.metadata], blobs.values(), parts):
-        if any(secret in data for secret in secret_forms):
-            raise SerializationError(
-                "an argument, a global, a variable or a local package has the secret of this "
-                "client's cluster file, which would be stored with the run; remove it, and give a "
-                "task that must connect the path of a file from `caravel user issue`"
-            )
+
+    def has_secret(data: bytes) -> bool:
+        return any(contains_bytes(data, secret) for secret in secret_forms)
+
+    if any(map_in_threads(has_secret, [plan.arguments, plan.metadata, *blobs.values(), *parts])):
+        raise SerializationError(
+            "an argument, a global, a variable or a local package has the secret of this "
+            "client's cluster file, which would be stored with the run; remove it, and give a "
+            "task that must connect the path of a file from `caravel user issue`"
+        )

@@ -4,16 +4,14 @@ import functools
 import os
 import weakref
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 
 import xxhash
 
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
-from caravel.protocol.limits import MAX_PACKED_LITERAL_SIZE, MIB
+from caravel.protocol.limits import MAX_PACKED_LITERAL_SIZE
+from caravel.serialization.literals.large_bytes import map_in_threads
 
 _MAX_CACHED_ID_COUNT = 4096
-_MAX_THREAD_COUNT = 8
-_SIZE_PER_THREAD = 8 * MIB
 _SEED = int.from_bytes(os.urandom(8))
 
 
@@ -30,11 +28,7 @@ _kept_literals = weakref.WeakValueDictionary[int, KeptLiteral]()  # By the `id` 
 
 def compute_literal_ids(blobs: Sequence[bytes]) -> list[BlobId]:
     """SHA-256 releases the GIL, so large blobs are hashed in parallel."""
-    thread_count = min(sum(map(len, blobs)) // _SIZE_PER_THREAD, len(blobs), _MAX_THREAD_COUNT)
-    if thread_count <= 1:
-        return list(map(compute_literal_id, blobs))
-    with ThreadPoolExecutor(thread_count, "caravel-hash") as pool:
-        return list(pool.map(compute_literal_id, blobs))
+    return map_in_threads(compute_literal_id, blobs)
 
 
 def compute_literal_key(data: bytes) -> bytes:

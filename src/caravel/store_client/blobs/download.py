@@ -65,12 +65,16 @@ class ReplicaDownload:
         buffer = allocate(blob_size) if allocate else allocate_buffer(blob_size)
         if len(buffer) < blob_size:
             # `allocate` returned a buffer of the committed size, which this copy exceeds.
-            raise self._report_corruption()
+            raise self.report_corruption()
+        verifier = BlobVerifier(self._blob_id)
 
         async def copy_chunk(offset: int, data: memoryview) -> None:
+            verifier.add_chunk(data)
             buffer[offset : offset + len(data)] = data
 
         await self.stream_chunks(first_chunk, copy_chunk)
+        if not verifier.is_intact():
+            raise self.report_corruption()
         return buffer[:blob_size]
 
     async def read_chunk(self, offset: int) -> Chunk:
@@ -104,15 +108,13 @@ class ReplicaDownload:
     async def stream_chunks(
         self, first_chunk: Chunk, on_chunk: Callable[[int, memoryview], Awaitable[None]]
     ) -> None:
-        """Pass each offset and chunk to `on_chunk` in order, then verify the digest."""
-        verifier = BlobVerifier(self._blob_id)
+        """Pass each offset and chunk to `on_chunk` in order. The caller verifies the digest."""
         received_size = 0
 
         async def consume_chunk(chunk: Chunk) -> None:
             nonlocal received_size
             if chunk.blob_size != first_chunk.blob_size:
                 raise BlobTransferError(f"address={self._link.address} replaced its copy")
-            verifier.add_chunk(chunk.data)
             await on_chunk(received_size, chunk.data)
             received_size += len(chunk.data)
 
@@ -121,10 +123,8 @@ class ReplicaDownload:
             is_distant = first_chunk.is_from_bucket
             window_size = MAX_BLOB_READS_PER_CONNECTION if is_distant else BLOB_WINDOW_CHUNK_COUNT
             await run_pipelined(self.read_chunk, offsets, window_size, consume_chunk)
-        if not verifier.is_intact():
-            raise self._report_corruption()
 
-    def _report_corruption(self) -> BlobMissingError:
+    def report_corruption(self) -> BlobMissingError:
         self._link.send_notice(ReportCorruption(self._blob_id))
         return BlobMissingError(f"address={self._link.address} has a corrupt copy")
 

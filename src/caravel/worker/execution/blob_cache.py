@@ -10,6 +10,7 @@ from caravel.protocol.limits import (
     MAX_CODE_CACHE_SIZE,
     MAX_CONCURRENT_BLOB_READS,
     MAX_HEAP_OBJECT_SIZE,
+    MIB,
 )
 from caravel.protocol.literal_lists import decode_literal_list
 from caravel.protocol.plan import USER_KEY_SIZE, TaskTemplate
@@ -23,6 +24,7 @@ from caravel.worker.execution.blob_retries import retry_blob_transfer
 from caravel.worker.execution.function_literal_pins import FunctionLiteralPins
 
 _ENTRY_OVERHEAD_SIZE = 256
+_MIN_POPULATED_SIZE = 4 * MIB
 
 
 class _SpillFileNeededError(Exception):
@@ -152,11 +154,19 @@ class BlobCache:
             if is_needed:
                 await self._read_blob(key[0], key[2], is_literal=True)
 
+    def _populate_extent(self, extent: Buffer) -> asyncio.Future[list[None]]:
+        """A thread allocates huge pages ahead of the read, so the event loop takes few faults."""
+        population = self._store.arena.populate_range(extent.offset, extent.size)
+        extent.retain()
+        population.add_done_callback(lambda _: extent.release())
+        return population
+
     async def _read_blob(self, run_id: RunId, blob_id: BlobId, is_literal: bool) -> None:
         """A large blob goes straight to an extent or a spill file, within the memory limit."""
         max_heap_size = MAX_HEAP_OBJECT_SIZE if is_literal else MAX_CACHED_CODE_BLOB_SIZE
         semaphore = self._semaphores[get_shard_index(run_id), is_literal]
         buffers: list[Buffer] = []  # At most one. A corrupt copy may have had another size.
+        populations: list[asyncio.Future[list[None]]] = []
 
         def allocate_view(size: int) -> memoryview:
             if buffers and buffers[0].size != size:
@@ -168,6 +178,8 @@ class BlobCache:
                 if (extent := self._store.memory.try_allocate(size)) is None:
                     raise _SpillFileNeededError(size)
                 buffers.append(extent)
+                if size >= _MIN_POPULATED_SIZE:
+                    populations.append(self._populate_extent(extent))
             self._store.record_store_read(key, size)
             return buffers[0].map_view()
 
@@ -186,6 +198,8 @@ class BlobCache:
             data = await retry_blob_transfer(
                 run_id, read_once, self._faults.get_shard_period, check_fault
             )
+            for population in populations:
+                await asyncio.shield(population)
             if buffers:
                 self._store.add_buffer(key, buffers.pop(), is_primary=False)
             elif is_literal:
