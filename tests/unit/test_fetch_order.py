@@ -45,3 +45,29 @@ def test_only_a_short_fetch_precedes_the_collection_of_a_more_urgent_run(
     requests.handle_join_inputs(JoinInputsCommitted(other_summary, 0, outputs[:1]))
     fetch_key = runner.fetch_inputs.call_args.args[-1]
     assert (fetch_key < runner.prefetch_outputs.call_args.args[-1]) == precedes_join
+
+
+@pytest.mark.parametrize(
+    ("backlog_s", "has_link_become_idle", "precedes_other_run"),
+    [(1, False, True), (10, False, False), (10, True, True)],
+)
+def test_end_of_a_long_backlog_follows_the_fetch_of_a_less_urgent_run(
+    backlog_s, has_link_become_idle, precedes_other_run
+):
+    state, runner = WorkerState("reader", 1, 1 << 30), Mock(get_link_rate=lambda: 100 * MB)
+    requests = InputRequests(state, Mock(get_time=lambda: 0.0), runner)
+    summary = RunSummary(RunDriver([[]]).header.run_id, "user", 0, JOIN_KEY)
+    other_summary = RunSummary(RunDriver([[]]).header.run_id, "other user", 0, TASK_KEY)
+
+    def request_output(summary, index):
+        output = OutputReference(index, b"digest", 100 * MB, "peer", 0, None, False)
+        requests.handle_join_inputs(JoinInputsCommitted(summary, 0, [output]))
+        return runner.prefetch_outputs.call_args.args[-1]
+
+    keys = [request_output(summary, index) for index in range(backlog_s)]
+    if has_link_become_idle:
+        state.link_idle_at = 0.0
+    last_key, other_key = request_output(summary, backlog_s), request_output(other_summary, 0)
+    assert keys[0] == JOIN_KEY
+    assert other_key == TASK_KEY
+    assert (last_key < other_key) == precedes_other_run

@@ -16,6 +16,9 @@ FETCH_EXPIRY_FACTOR = 20
 # A ready task's short fetch would otherwise wait seconds behind the inputs of a wide join.
 MAX_SHORT_FETCH_S = 0.25
 SHORT_FETCH_LEAD = 1.5  # In units of the urgency key.
+# Beyond this, each second of a run's own backlog on the link adds 1 to the key of its next fetch.
+# Other runs then pass most of that backlog. See journal/link-backlogs.md.
+MAX_UNCHARGED_BACKLOG_S = 2.0
 
 
 class InputRequests:
@@ -55,7 +58,15 @@ class InputRequests:
         worker_id, inputs = self._state.worker_id, get_read_inputs(task.spec)
         size = sum([output.size for output in inputs if output.holder != worker_id])
         is_short = size <= MAX_SHORT_FETCH_S * self._runner.get_link_rate()
-        return task.run.urgency_key - (SHORT_FETCH_LEAD if is_short else 0.0)
+        return self._compute_transfer_key(task.run) - (SHORT_FETCH_LEAD if is_short else 0.0)
+
+    def _compute_transfer_key(self, run: LocalRun) -> float:
+        backlog_s = self._get_link_idle_time(run) - self._host.get_time()
+        return run.urgency_key + max(backlog_s - MAX_UNCHARGED_BACKLOG_S, 0.0)
+
+    def _get_link_idle_time(self, run: LocalRun) -> float:
+        """The link may have become idle before the run's estimate."""
+        return min(run.link_idle_at, self._state.link_idle_at)
 
     def mark_runnable(self, task: LocalTask) -> None:
         self._state.set_task_state(task, RUNNABLE)
@@ -90,8 +101,9 @@ class InputRequests:
 
     def _prefetch_outputs(self, run: LocalRun, outputs: list[OutputReference]) -> None:
         if outputs := self._list_unrequested(run, outputs):
+            urgency_key = self._compute_transfer_key(run)
             self._record_requests(run, outputs)
-            self._runner.prefetch_outputs(run.run_id, outputs, run.urgency_key)
+            self._runner.prefetch_outputs(run.run_id, outputs, urgency_key)
 
     def _list_unrequested(
         self, run: LocalRun, outputs: list[OutputReference]
@@ -110,5 +122,6 @@ class InputRequests:
         sizes = {output.task_index: output.size for output in outputs}
         run.fetched_indices.update(sizes)
         transfer_s = sum(sizes.values()) / self._runner.get_link_rate()
+        run.link_idle_at = max(self._get_link_idle_time(run), now) + transfer_s
         state.link_idle_at = max(state.link_idle_at, now) + transfer_s
         return state.link_idle_at - now

@@ -103,6 +103,7 @@ class LocalRun:
     # fetch. Evictions are not tracked.
     fetched_indices: set[int] = field(default_factory=set)
     peer_indices: dict[WorkerId, set[int]] = field(default_factory=dict)
+    link_idle_at: float = 0.0  # When the former would have arrived, if no other run used the link.
     started_group_indices: set[int] = field(default_factory=set)  # A task of each has run here.
     # By task index: the outputs that a task has yet to read, and those expected of admitted tasks.
     output_sizes: dict[int, int] = field(default_factory=dict)
