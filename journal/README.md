@@ -19,6 +19,8 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [real-payloads-on-machines](real-payloads-on-machines.md): Groups that fell apart on 91 machines, and the rate of wide joins.
 - [graph-partition](graph-partition.md): Groups from edges alone, also for two-dimensional neighborhoods.
 - [pools-and-resources](pools-and-resources.md): CPU and GPU tasks in one run, and setup functions for models.
+- [link-backlogs](link-backlogs.md): Letting other runs pass one run's long backlog on a link.
+- [targets-on-machines](targets-on-machines.md): The main job, the brief's full load, 4,000 workers, correlated losses and the continent on separate machines.
 - [wider-windows](wider-windows.md): Windows and direct copies on machines, the causes of the slowest runs there, and the order of short fetches.
 - [suspension](suspension.md): An urgent task stops a long one; the key of runs with long tasks; no gain for tasks of under a second.
 - [slot-waits](slot-waits.md): What runs wait for, the bounds of placement and suspension, and three fixes.
