@@ -8,6 +8,7 @@ import sys
 import pytest
 
 import caravel
+from caravel.client import secret_check
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.serialization.context.credentials import is_private_option
 from caravel.serialization.modules.package_data import _read_package_data
@@ -29,8 +30,18 @@ def test_submission_with_the_clients_secret_is_refused(cluster, client, route, f
 def test_secret_at_the_end_of_one_of_several_large_arguments_is_refused(cluster, client):
     secret = load_cluster_config(cluster.cluster_file).credentials.secret
     nodes = [caravel.task(len).bind(bytes(10_000_000) + suffix) for suffix in (b"", b"1", secret)]
-    with pytest.raises(caravel.SerializationError, match="secret of this client's cluster file"):
-        client.submit(nodes)
+    for _ in range(2):
+        with pytest.raises(caravel.SerializationError, match="secret of this client's cluster"):
+            client.submit(nodes)
+
+
+def test_repeated_argument_is_not_searched_again(client, mocker):
+    data = os.urandom(2_000_000)
+    contains_bytes = mocker.spy(secret_check, "contains_bytes")
+    for _ in range(2):
+        assert client.submit(caravel.task(len).bind(data)).result(300) == len(data)
+    search_count = sum(data in call.args[0] for call in contains_bytes.call_args_list)
+    assert search_count == 2  # One for each form of the secret.
 
 
 def test_variable_with_the_clients_secret_is_refused(cluster, client):
