@@ -65,5 +65,5 @@ def test_one_queued_reader_fetches_each_output_of_a_released_holder(state):
         run.commit_task(holder, task_index)
     queue_tasks(state, run, range(3, 7))
     runner = Mock(get_link_rate=lambda: 1e8)
-    InputRequests(state, Mock(), runner).fetch_lost_inputs(0, ["w1"])
+    InputRequests(state, Mock(get_time=lambda: 0.0), runner).fetch_lost_inputs(0, ["w1"])
     assert [call.args[0].task_index for call in runner.fetch_inputs.call_args_list] == [3, 5]
