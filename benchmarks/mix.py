@@ -60,6 +60,9 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--table", action="store_true", help="also print the table as Markdown")
     options = parser.parse_args()
+    is_capped_peer = options.engine != "caravel" and options.link_mbit
+    if (options.save_outputs or options.congestion_control) and not is_capped_peer:
+        parser.error("--save-outputs and --congestion-control need a peer's engine and --link-mbit")
     if options.engine != "caravel" or options.cluster:
         options.fault = "none"
     return options

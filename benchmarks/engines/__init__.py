@@ -87,7 +87,15 @@ def add_engine_arguments(parser: argparse.ArgumentParser, workers: int, slots: i
         metavar="FACTOR",
         help="the next workers are stopped for all but 1 / FACTOR of the time, with --link-mbit",
     )
-    parser.add_argument("--store-hosts", type=int, default=3, help="Caravel only, with --link-mbit")
+    parser.add_argument("--store-hosts", type=int, default=3, help="with --link-mbit")
+    parser.add_argument(
+        "--save-outputs",
+        action="store_true",
+        help="peers only, in the mix with --link-mbit: sync each output on two store hosts",
+    )
+    parser.add_argument(
+        "--congestion-control", help="peers only, with --link-mbit; Caravel's nodes select reno"
+    )
     parser.add_argument(
         "--object-storage", help="Caravel only, with --link-mbit: a file as for `caravel init`"
     )

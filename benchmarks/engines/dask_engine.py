@@ -1,6 +1,7 @@
 """Dask distributed: one process per worker and one thread per slot, with monitoring reduced."""
 
 import argparse
+import contextlib
 import os
 import subprocess
 import tempfile
@@ -11,7 +12,8 @@ import distributed
 from benchmarks.engines import EngineClient, EngineCluster, Submission
 from benchmarks.engines.dask_graph import convert_graph
 from benchmarks.engines.isolation import prepare_peer_environment
-from benchmarks.harness.hosts import Host, create_hosts, list_slow_workers
+from benchmarks.engines.saving_peers import create_peer_hosts
+from benchmarks.harness.hosts import Host
 from benchmarks.workloads.workflow import Graph
 
 SCHEDULER_PORT = 8786
@@ -36,9 +38,8 @@ class Cluster(EngineCluster):
             os.environ.setdefault(f"DASK_DISTRIBUTED__{name}", value)
         os.environ["DASK_LOGGING__DISTRIBUTED"] = "error"
         os.environ["DASK_TEMPORARY_DIRECTORY"] = self._directory.name
-        scheduler_host, *worker_hosts = create_hosts(
-            1, options.workers, options.link_mbit, list_slow_workers(options)
-        )
+        self._resources = contextlib.ExitStack()
+        scheduler_host, *worker_hosts = create_peer_hosts(options, self._resources)
         self.address = f"tcp://{scheduler_host.address}:{SCHEDULER_PORT}"
         self._processes: dict[subprocess.Popen, str] = {}
         self._start_process(scheduler_host, "scheduler", f"--port={SCHEDULER_PORT}")
@@ -67,6 +68,7 @@ class Cluster(EngineCluster):
             process.kill()
         for process in self._processes:
             process.wait()
+        self._resources.close()
         self._directory.cleanup()
 
 

@@ -22,7 +22,8 @@ import psutil
 
 from benchmarks.engines import EngineClient, EngineCluster, Submission
 from benchmarks.engines.isolation import prepare_peer_environment
-from benchmarks.harness.hosts import CLIENT_ADDRESS, Host, create_hosts, list_slow_workers
+from benchmarks.engines.saving_peers import create_peer_hosts
+from benchmarks.harness.hosts import CLIENT_ADDRESS, Host
 from benchmarks.workloads.workflow import Graph
 
 GCS_PORT = 6379
@@ -75,7 +76,7 @@ class Cluster(EngineCluster):
             self._start_loopback_nodes(options, options.workers * processes_per_worker)
 
     def _start_capped_nodes(self, options: argparse.Namespace, cpu_count: int) -> None:
-        hosts = create_hosts(1, options.workers, options.link_mbit, list_slow_workers(options))
+        hosts = create_peer_hosts(options, self._resources)
         self.address = f"{hosts[0].address}:{GCS_PORT}"
         # A driver attaches to a node in its own network namespace.
         cpu_counts = dict.fromkeys(hosts[1:], cpu_count) | {Host(CLIENT_ADDRESS): 0}

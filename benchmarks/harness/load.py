@@ -16,6 +16,7 @@ from multiprocessing.connection import Connection
 from typing import Any
 
 from benchmarks.engines import EngineClient, Submission, load_engine
+from benchmarks.engines.saving_peers import SavingClient
 from benchmarks.harness.task_table import TaskTable
 from benchmarks.workloads.arrivals import Arrival
 from benchmarks.workloads.continent import CONTINENT_USER
@@ -117,6 +118,8 @@ def submit_arrivals(
 ) -> None:
     """Submit `arrivals` on schedule. `collect_outcomes` checks the results."""
     client = connect_client(options, address)
+    if getattr(options, "save_outputs", False):
+        client = SavingClient(options, client)
     outcomes = [RunOutcome(item.time_s, item.user, item.shape_name) for item in arrivals]
     for arrival in {arrival.shape_name: arrival for arrival in arrivals}.values():
         arrival.build_workflow()  # Loads the traces.

@@ -1,0 +1,51 @@
+"""The plans of `run_step.py`. A step is a list of versions with their commands."""
+
+REAL_PAYLOADS = (
+    "timeout {timeout_s} benchmarks/isolated python -m benchmarks.mix --workers 20 --slots 8 "
+    "--scale 1 --link-mbit 2400 --slow-link-mbit 600 --memory-limit-mib 2560 --rate 300 "
+    "--max-run-size 240 --fault none --touch-memory 80 --duration {duration_s} --seed {seed} "
+)
+LOOPBACK = (
+    "timeout 150 python -m benchmarks.mix --workers 100 --rate 1500 --scale 0.01 --duration 30 "
+    "--timeout 30 --fault none --touch-memory 30 --seed {seed}"
+)
+LOOPBACK_SEEDS = 9605, 9606, 9611
+DASK = "--save-outputs --engine dask-fused --work-stealing --clients 4"
+RAY_ACTORS = "--save-outputs --engine ray-actors"
+RAY_TASKS = "--save-outputs --engine ray --clients 1"
+RENO = " --congestion-control reno"
+COLLECTIONS = "tree_reduction matrix_product tall_skinny_qr svd temporal_composite"
+WIDE = ["latency --repeats 3", "executors --runs 0", "payloads --scenarios broadcast"]
+DISK_PROBE = "dd if=/dev/zero of=$STATE/probe bs=4M count=500 conv=fsync 2>&1 | tail -1"
+DISK_PROBE += "; rm $STATE/probe; df -hT $STATE | tail -1; lscpu | grep 'Model name'"
+
+
+def rotate(items, count):
+    return [*items[count % len(items) :], *items[: count % len(items)]]
+
+
+def format_commands(version, commands):
+    return [(version, f"timeout 120 python -m benchmarks.{command}") for command in commands]
+
+
+def plan_first():
+    """The search for the peers' best settings, the loopback mix, and the costs of a task."""
+    pilot = REAL_PAYLOADS.format(timeout_s=130, duration_s=20, seed=8101) + "--timeout 30 "
+    steps = [
+        [("main", DISK_PROBE), *(("main", pilot + x) for x in ("", DASK, DASK + RENO))],
+        [("main", pilot + x) for x in (RAY_ACTORS + RENO, RAY_TASKS + RENO)],
+    ]
+    for index, seed in enumerate(LOOPBACK_SEEDS):
+        versions = rotate(["main", "0.5.0", "fcb3125"], index)
+        steps.append([(version, LOOPBACK.format(seed=seed)) for version in versions])
+    commands = [
+        "touch_memory 40",
+        "throughput --runs 320 --repeats 1",
+        "single_runs --workers 4 --slots 8 --repeats 1",
+        "graph_building",
+        "scene --tile-sizes 1024 --repeats 1 --scene $STATE/scene.tif",
+        "dask_workloads --slots 8 --repeats 2 --workloads " + COLLECTIONS,
+    ]
+    for version in "main", "0.5.0", "0.5.0", "main", "main", "0.5.0":
+        steps.append(format_commands(version, commands))
+    return [*steps, [*format_commands("main", WIDE), *format_commands("0.5.0", WIDE)]]
