@@ -1,5 +1,11 @@
 """The plans of `run_step.py`. A step is a list of versions with their commands."""
 
+import sys
+from pathlib import Path
+
+from benchmarks.harness.measurement import Measurement
+
+REAL_PAYLOAD_SEEDS = 9703, 9705, 9713
 REAL_PAYLOADS = (
     "timeout {timeout_s} benchmarks/isolated python -m benchmarks.mix --workers 20 --slots 8 "
     "--scale 1 --link-mbit 2400 --slow-link-mbit 600 --memory-limit-mib 2560 --rate 300 "
@@ -49,3 +55,38 @@ def plan_first():
     for version in "main", "0.5.0", "0.5.0", "main", "main", "0.5.0":
         steps.append(format_commands(version, commands))
     return [*steps, [*format_commands("main", WIDE), *format_commands("0.5.0", WIDE)]]
+
+
+def plan_real_payloads():
+    """Both modes of Ray run the first seed. The one with more completed runs gets the others."""
+    steps = [[("main", "python -m benchmarks.touch_memory 110")]]
+    for index, seed in enumerate(REAL_PAYLOAD_SEEDS):
+        mix = REAL_PAYLOADS.format(timeout_s=220, duration_s=65, seed=seed) + "--timeout 45 "
+        ray_modes = [select_ray_mode()] if index else [RAY_TASKS, RAY_ACTORS]
+        runs = [("main", ""), ("0.5.0", ""), ("main", DASK + RENO)]
+        runs = [*rotate(runs, index), *(("main", mode + RENO) for mode in ray_modes)]
+        commands = [
+            (version, f"{mix}{options} --record $STATE/{get_label(version, options)}-{seed}.record")
+            for version, options in runs
+        ]
+        steps += [commands[:3], commands[3:]]
+    steps[:2] = [steps[0] + steps[1]]
+    for label in "main", "0.5.0", "dask-fused", get_label("main", select_ray_mode()):
+        pool = f"python -m benchmarks.time_table --pool $STATE/{label}-[0-9]*.record"
+        steps[-1].append(
+            ("main", f"{pool} | grep -iE 'runs;|failed|p50 / p99|slowdown' | rev | cut -d'|' -f2 | rev")
+        )
+    return steps
+
+
+def get_label(version, options):
+    return options.partition("--engine ")[2].partition(" ")[0] or version
+
+
+def select_ray_mode():
+    def count_completed_runs(mode):
+        paths = Path(sys.argv[3]).glob(f"{get_label('main', mode)}-{REAL_PAYLOAD_SEEDS[0]}.record")
+        outcomes = [x for path in paths for x in Measurement.load(path).outcomes if not x.error]
+        return len(outcomes), -sum(outcome.latency_s for outcome in outcomes)
+
+    return max(RAY_TASKS, RAY_ACTORS, key=count_completed_runs)
