@@ -74,7 +74,10 @@ def plan_real_payloads():
     for label in "main", "0.5.0", "dask-fused", get_label("main", select_ray_mode()):
         pool = f"python -m benchmarks.time_table --pool $STATE/{label}-[0-9]*.record"
         steps[-1].append(
-            ("main", f"{pool} | grep -iE 'runs;|failed|p50 / p99|slowdown' | rev | cut -d'|' -f2 | rev")
+            (
+                "main",
+                f"{pool} | grep -iE 'runs;|failed|p50 / p99|slowdown' | rev | cut -d'|' -f2 | rev",
+            )
         )
     return steps
 
@@ -90,3 +93,35 @@ def select_ray_mode():
         return len(outcomes), -sum(outcome.latency_s for outcome in outcomes)
 
     return max(RAY_TASKS, RAY_ACTORS, key=count_completed_runs)
+
+
+def plan_other_figures():
+    isolated = "timeout 80 benchmarks/isolated python -m benchmarks."
+    dask, ray = "--engine dask-fused --work-stealing", "--engine ray"
+    single_runs = "single_runs --workers 4 --slots 8 --repeats 2 "
+    scene = "scene --tile-sizes 1024 --repeats 2 --scene $STATE/scene.tif "
+    comparisons = [
+        *(single_runs + engine for engine in ("", dask, ray)),
+        *(scene + engine for engine in ("", dask, ray)),
+    ]
+    collections = f"dask_workloads --slots 8 --repeats 2 --workloads {COLLECTIONS} --engine dask"
+    throughputs = [
+        "throughput --runs 320 --repeats 1",
+        "throughput --engine dask-fused --workers 10 --slots 1 --streams 2 --runs 48 --repeats 1",
+        "throughput --engine ray-actors --workers 24 --slots 2 --clients 24 --streams 2 "
+        "--runs 144 --submission-lock --repeats 1",
+    ]
+    saving = (
+        "timeout 80 benchmarks/isolated sh -c 'mount -t tmpfs none /mnt && TMPDIR=/mnt python -m "
+        "benchmarks.saving --link-mbit 1440 --store-hosts 24 --shards 24 --workers 32 --slots 5 "
+        "--tiles 128 --tile-mb 7.8 --tile-s 0.5 --repeats 2'"
+    )
+    suspensions = "timeout 80 python benchmarks/suspensions.py --cases joins very_wide"
+    return [
+        [("main", isolated + command) for command in ["touch_memory 70", *comparisons]],
+        [("main", isolated + command) for command in [collections, *throughputs]],
+        [*format_commands("0.5.0", WIDE), *format_commands("main", WIDE)],
+        [*format_commands("main", WIDE), *format_commands("0.5.0", WIDE)],
+        [("main", saving)],
+        [("main", suspensions)],
+    ]
