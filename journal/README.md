@@ -192,6 +192,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 - [fault-harness](fault-harness.md): Recording and checking histories.
 - [soak](soak.md): Leaks and long campaigns.
 - [test-reliability](test-reliability.md): Intermittent test failures.
+- [script-margins](script-margins.md): Regression scripts whose verdicts depended on the machine's speed, and what a longer limit can hide.
 - [ci-duration](ci-duration.md): CI in a third of the time, and tests that depended on the machine's speed.
 - [final-check](final-check.md): The promises, up to 0.2.1.
 - [audit](audit.md): Code audits, up to 0.2.1.

@@ -17,7 +17,7 @@ import caravel
 
 TASK_COUNT = 5_000 if IS_CONTROL else 150_000
 OUTPUT_SIZE = 600
-REQUEST_TIMEOUT_S = 30
+REQUEST_TIMEOUT_S = 90  # With the bug, the leader answers nobody for minutes.
 REQUEST_COUNT = 4
 
 

@@ -33,13 +33,16 @@ def main():
         cluster.connect() as client,
     ):
         run = client.submit(render_map.map(range(110)))
+
+        def get_reason():
+            return str(run.get_info().stall_reason)
+
         wait_until(lambda: sorted(list_free_mib(disks))[1] * MIB < DISK_SIZE // 20 + MAP_SIZE)
         for disk in disks if IS_CONTROL else ():
             with open(disk / "filler", "wb") as file:
                 os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - 10 * MIB)
-        reason = poll_until(
-            lambda: "space" in str(text := run.get_info().stall_reason) and text, interval_s=0.5
-        )
+        reason = poll_until(lambda: "space" in (text := get_reason()) and text, interval_s=0.5)
+        reason = reason or get_reason()
         print(f"free_mib={list_free_mib(disks)} committed_count={run.get_info().committed_count}")
     expected = "a stall reason that names the disk space"
     return report_outcome(expected, expected if "space" in str(reason) else f"{reason=}")

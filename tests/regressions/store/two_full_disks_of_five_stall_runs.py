@@ -8,6 +8,7 @@ acknowledged last. That is the one with the highest index, so replicas 3 and 4 e
 --control: only the leader's disk is filled.
 """
 
+import itertools
 import os
 import shutil
 import subprocess
@@ -23,6 +24,8 @@ import caravel
 
 DISK_SIZE_MB = 4000
 FREE_SIZE = 100_000_000
+# With the bug, a third replica eventually wins an election by chance.
+MAX_HANDOVER_COUNT = 4
 
 
 @caravel.task
@@ -51,6 +54,12 @@ def find_leader_index(cluster):
     return states.index("leader") if "leader" in states else None
 
 
+def count_handovers(leader_indices):
+    """Count the observed changes of the leader from one full replica to the other."""
+    known_indices = [index for index in leader_indices if index is not None]
+    return sum({*pair} == {3, 4} for pair in itertools.pairwise(known_indices))
+
+
 def fill_disk(directory):
     with open(directory / "filler", "wb") as file:
         os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - FREE_SIZE)
@@ -76,6 +85,8 @@ def main():
             got, leader_indices, deadline = "no result", [], time.monotonic() + HANG_TIMEOUT_S
             while got != 7 and time.monotonic() < deadline:
                 leader_indices.append(find_leader_index(cluster))
+                if count_handovers(leader_indices) > MAX_HANDOVER_COUNT:
+                    break
                 try:
                     got = run.result(3)
                 except caravel.CaravelError as error:
