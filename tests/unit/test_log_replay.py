@@ -25,7 +25,7 @@ def replay_log(entries, is_leader=False):
         yield state, checksum
 
 
-@pytest.fixture(scope="module", params=["0.2.1", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.fixture(scope="module", params=["0.2.1", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def release_logs(request):
     path = LOG_DIRECTORY / f"logs-{request.param}.msgpack.xz"
     return msgpack.decode(lzma.decompress(path.read_bytes()))
