@@ -292,3 +292,58 @@ The 396 new unit, integration and fault tests then had no failure in one run wit
 
 Two suspected hazards did not show. A withdrawn pool held its task although the workers were paused during the change, in 6 of 6 runs.
 The 100 queued runs of `leader_change_crashes_busy_workers.py` do not suspend its recomputation, so they stay queued.
+
+## Margins, measured
+
+Three runs of CI in a row failed, each in other tests. In the last one the host withheld half of the CPU time, and the chain of 10,000 tasks took 270 s instead of 36.
+Reading had not found these, so we measured each wait's elapsed time over its limit. The tools are in `experiments/test-reliability/`.
+`wait_recorder.py` wraps the client's methods, `subprocess`, `asyncio` and threads. We added its `Wait` to both polling functions by hand. It misses hand-written deadline loops.
+
+### Who waits for a CPU
+
+My first guess was that simulations at nice 0 starve the clusters. But they and the unit tests are a tenth of the suite's time, and autogroup scheduling already limits them:
+each cluster is a session, and all pytest processes together were one more. That one session also held every client, mock server and SeaweedFS, and the unit tests' executors at nice 12.
+`test_templates_are_bounded` took 307 s instead of 18 that way.
+
+The table is for a ninth of the tests, without those of 40 s or more, with 24 processes on 12 cores. Each row is one run, in this order.
+A slowdown is a duration over that in an idle run of CI, for 44 tests of 10 s or more. The waits are seconds in the run queue per second of CPU time.
+
+| Sessions of the pytest processes | Throttle | Slowdown: median, p90, maximum | Waits: replica, worker, executor, pytest | Median run queue | Whole run, s |
+|---|---|---|---|---|---|
+| One for all | No | 2.2, 3.0, 8.2 | 2.1, 3.9, 6.8, 7.5 | 60 | 247 |
+| One each, at nice 0 | No | 3.1, 4.2, 5.0 | 4.8, 8.5, 20.0, 2.7 | 100 | 267 |
+| One each, at nice 0 | Yes | 1.9, 2.7, 3.6 | 3.2, 5.8, 10.3, 2.0 | 53 | 267 |
+| **One each, at nice 10** | **Yes** | 1.8, 2.3, 2.7 | 1.8, 3.2, 4.3, 6.6 | 48 | 238 |
+
+The throttle delays a test's start while there are over two runnable threads per core, for no longer than the process has run tests. In these runs it counted only the threads of those 12 cores.
+The second row confirms the earlier rejection of sessions. At nice 10 all tests together weigh about as much as before, but one test's threads no longer dilute the others.
+
+Rejected: the whole suite at nice 7 or 12, which lifts executors to their replicas' priority. Five tests beside a loaded suite took 182, 174 and 158 s at nice 0, 7 and 12,
+and nearly all of the gain was in the test with 100 workers. It would also stop testing the product's priorities.
+
+### What the runs found
+
+The first whole run had 24 processes on 12 cores, beside another whole run on all 32. Its slowdowns were 2.0, 3.9 and 17. Two scripts failed, and two more because of the recorder.
+The other failures below are from the samples above and from runs on other versions.
+
+| Finding | Cause | Change |
+|---|---|---|
+| A replica could not bind its reserved port. | SeaweedFS also listens on 127.0.0.1 with five of its ports, which were ephemeral ones of another address. `ss` shows that; the failed run's listener was not identified. | Its ports are outside the ephemeral range. |
+| `test_uninstallable_package_fails_the_run_with_the_reason` took 131 s, and over 300 s on the lower bounds. | uv's burst of connections overflowed the mock index's backlog of 5. With 0.4 s per `accept`, three runs took 92 s with 413 overflows, and 51 s without. That index was also in the starved session. | A backlog of 256, and the sessions |
+| The test of a hung import found no import. | The other worker had finished first. | The batch repeats until there is one. |
+| 23 tests took over a quarter of pytest's 300 s. | One limit for all | A test of 10 s or more has 30 times its recorded duration. Scripts have 2,400 s. |
+| A returned graph timed out at 3,746 of 3,748 tasks. | Probably no stall: its chain of 1,100 always has two open tasks, and ends at 3,879. Three runs on Python 3.14 had no gap of over 0.16 s. | `HANG_TIMEOUT_S` |
+| Three waits for large transfers or 60 runs took 26 to 52% of their limits. | | Longer limits |
+| The latency count of a pipeline's runs, by reading | A run that ends during an election has no sample. | Two further runs must add two samples, in one of three attempts. |
+
+Rejected: one large timeout for all waits. Many waits of 60 s prove that something ends before a task's sleep or the product's own timeout does, and nearly all took under a sixth of their limits.
+
+Unchanged, with a margin below 4:
+
+| Wait | Elapsed, s | Limit, s | Reason |
+|---|---|---|---|
+| A stencil completes during a partition. | 51 and 65 | 120 | It is a fault test's limit, and it grew little with the load. |
+| An arena returns its pages. | 30 | 60 | The product's delay is 30 s. |
+| Campaigns repeat until each shard has a pin. | 37 to 41 | 120 | That is one campaign, and a last one starts after the limit. |
+
+The peak memory of the reduction was 21 to 32 outputs of its 48, in 28 runs beside a loaded suite.

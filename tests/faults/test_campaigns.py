@@ -16,12 +16,13 @@ from tests.faults.harness.graphs import (
 )
 from tests.faults.harness.patches import FREQUENT_MAINTENANCE, extend_silence_limit
 from tests.faults.harness.scenario import LIGHT_LOAD, wait_for_progress
+from tests.support import HANG_TIMEOUT_S
 
 
 def test_each_function_executes_once_without_faults(start_scenario):
     scenario = start_scenario(shards=2, patches=[extend_silence_limit])
     with scenario.apply_load(dataclasses.replace(LIGHT_LOAD, rate=20)) as load:
-        wait_for_progress(load, run_count=60)
+        wait_for_progress(load, run_count=60, timeout_s=HANG_TIMEOUT_S)
     scenario.assert_promises(expects_single_execution=True)
 
 

@@ -103,6 +103,6 @@ class Scenario:
         return report.counts
 
 
-def wait_for_progress(load, run_count=LIGHT_LOAD.concurrency + 2):
+def wait_for_progress(load, run_count=LIGHT_LOAD.concurrency + 2, timeout_s=RUN_TIMEOUT_S):
     expected_count = len(load.finished_runs) + run_count
-    wait_until(lambda: len(load.finished_runs) >= expected_count, RUN_TIMEOUT_S)
+    wait_until(lambda: len(load.finished_runs) >= expected_count, timeout_s)
