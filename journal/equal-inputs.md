@@ -147,3 +147,4 @@ That took the whole from 2.42 and 2.51 s to 2.13 and 2.16 s. Copying into huge p
 the copy of 60 MB fell from 35 to 16 ms. Hashing, syncing two copies and computing in sequence takes 1.0 to 1.2 s.
 On three cores of a saturated machine it takes 2.2 times that sequence. Of its 6.5 CPU seconds, the replicas' blob processes have 4, the client 1.4 and the workers 0.9.
 The three phases still follow each other. Uploading while compiling would overlap the first two. The store cannot be bypassed, since a saved run must outlive its client.
+[A later entry](large-literals.md) continues this.

@@ -62,7 +62,7 @@ Now outputs of up to 512 KiB share rounds, and a slot waits only behind 4 MiB of
 | Duration, s | 4.1-6.3 | 3.4-3.8 | 4.0-5.0 | 3.1; 3.2; 3.9 |
 | The three replicas' CPU time, s | 4.1-5.8 | 2.3-2.8 | | |
 
-On a later commit, three runs had 3.0, 3.3 and 2.7, so the aim of 3 is met in about half of the runs.
+On a later commit, three runs had 3.0, 3.3 and 2.7, so the aim of 3 is met in about half of the runs. [Fused branches](fused-branches.md) later halved the task count.
 Five other Dask workloads, a fan-out and a join of 1 MB arrays did not change beyond their noise, which was up to 60%. My first guess was the leader's busy polling, and disabling that for wide runs changed nothing.
 
 ## Fewer rounds below saturation
