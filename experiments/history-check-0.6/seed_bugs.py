@@ -88,11 +88,11 @@ CASES = {
         ),
     ),
     "second-attempts": (
-        COMBINED,
+        COMBINED + " --duration 120",
         (
-            "store/runs/second_attempts.py",
-            "run.context.outbox.append((worker_id, message))",
-            "pass",
+            "worker/execution/executor_pool.py",
+            "def stop_task(self, spec: TaskSpec) -> bool:\n",
+            "def stop_task(self, spec: TaskSpec) -> bool:\n        return False\n",
             "file: ",
         ),
         (
@@ -126,6 +126,7 @@ CASES = {
             "P2: ",
         ),
     ),
+    # Its reads time out for long. `python -m tests.faults.harness check` finds the bug earlier.
     "stripes": (
         FEATURES + " --frequent-maintenance",
         (
@@ -135,6 +136,7 @@ CASES = {
             "P4: ",
         ),
     ),
+    # Only check_locks.py detects this one, in the records that remain.
     "packages": (
         FEATURES + " --duration 120",
         (

@@ -8,13 +8,13 @@ from tests.faults.harness.graphs import Graph, Task
 from tests.faults.harness.load import Load
 from tests.faults.harness.lowered_thresholds import SEGMENT_TASK_COUNT
 from tests.faults.harness.recording_client import RecordingClient, record_call
-from tests.faults.harness.stalls import add_stalls
 
 GRAPH_PIPELINE_NAME = "graph"
 USERS = "ada", "bob", "eve"
 UNSUSPENDED_TASK_NAME = "compute_without_suspension"
 _UNSUSPENDED_OPTIONS = {"preemptible": False, "name": UNSUSPENDED_TASK_NAME}
 _LONG_DURATION_S = 3.0
+_MAX_STALLING_TASK_COUNT = 40  # Their provenance fits in an inline output.
 
 
 def build_described_graph(directory, key, kind, tasks):
@@ -37,13 +37,10 @@ class CombinedClient(RecordingClient):
                 task.options |= _UNSUSPENDED_OPTIONS
             if is_long and number < 12:
                 task.duration_s = _LONG_DURATION_S
-        if options["speculative"]:
-            add_stalls(graph)
-        if graph.tasks[-1].function == "stall_and_write":
-            # The run's end would otherwise kill a losing attempt before it can write its file.
-            graph.tasks[-1].duration_s = _LONG_DURATION_S + 1
+        if options["speculative"] and not is_long:
+            _add_rare_stalls(graph)
         for task in graph.tasks:
-            if task.function == "stall_and_write":
+            if task.function == "stall_rarely_and_write":
                 task.options = {}
         fields = {"user": options["user"], "segment_task_count": SEGMENT_TASK_COUNT}
         fields["speculative_numbers"] = [
@@ -62,6 +59,14 @@ class CombinedClient(RecordingClient):
 
         fields = {"graph": graph.build_record() | fields, "unix_time": time.time()}
         return record_call(self._directory, graph.key, "submit", submit_run, **fields)
+
+
+def _add_rare_stalls(graph):
+    """The last task is long, or the run's end would kill a losing attempt before it can write."""
+    if graph.kind == "deterministic" and len(graph.tasks) <= _MAX_STALLING_TASK_COUNT:
+        graph.kind, graph.tasks[-1].duration_s = "inline", _LONG_DURATION_S + 1
+        for task in graph.tasks[:-1]:
+            task.function, task.payload_size = "stall_rarely_and_write", 0
 
 
 def get_user(key):

@@ -35,10 +35,19 @@ def _record_interval(file_name, label, directory, *arguments):
     return output
 
 
-def stall_and_write(directory, key, number, *arguments):
-    """A quarter of the attempts stall. Half of the tasks write their output to a file."""
+def stall_and_write(*arguments):
+    return _stall_and_write(1 / 4, *arguments)
+
+
+def stall_rarely_and_write(*arguments):
+    """The 90th percentile of its durations has no stall, so each stall gets a second attempt."""
+    return _stall_and_write(1 / 16, *arguments)
+
+
+def _stall_and_write(stall_share, directory, key, number, *arguments):
+    """Half of the tasks write their output to a file."""
     output = compute_nondeterministic(directory, key, number, *arguments)
-    time.sleep(4 * (os.urandom(1)[0] < 64))
+    time.sleep(4 * (os.urandom(1)[0] < 256 * stall_share))
     if number % 2:
         with caravel.write_atomically(os.path.join(directory, f"written-{key}-{number}")) as path:
             path.write_bytes(output)
