@@ -36,7 +36,7 @@ def run_automated_campaign(directory, settings, load_settings, patches, **option
             fields = {"resources": (("gpu", 1),), "gpu_devices": (str(index),)}
             cluster.wait_until_ready(cluster.add_workers(1, pool=DEVICE_POOL, **fields))
         sizes = "--slots", options["slots"], "--memory-limit", options["memory_limit"]
-        machines = stack.enter_context(StartedMachines(cluster.directory, *sizes))
+        machines = stack.enter_context(StartedMachines(cluster, *sizes))
         with contextlib.ExitStack() as services:
             ports, token, servers = _start_servers(cluster, services)
             autoscalers = _start_autoscalers(cluster, services, machines, max_worker_count)

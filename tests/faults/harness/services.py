@@ -55,16 +55,25 @@ class Service:
 
 
 class StartedMachines:
-    """Each start command is a shell that runs one `caravel worker`, and records its exit code."""
+    """Each start command is a shell that runs one `caravel worker`, and records its exit code.
 
-    def __init__(self, directory, *worker_options):
+    A worker has its own cluster directory, as on another machine. In that of the replicas, it
+    would refuse users' tasks once a fault has replaced a replica's directory: see docs/security.md.
+    """
+
+    def __init__(self, cluster, *worker_options):
+        directory, files = cluster.directory, [cluster.cluster_file]
+        files += cluster.data_directory.glob("node.pem")
         self._start_path, self._exit_path = directory / "started-machines", directory / "exits"
         self._start_path.touch()
         self._exit_path.touch()
         self._marker = f"echo $$ >> {shlex.quote(str(self._start_path))}"
         worker_command = shlex.join([*_COMMAND, "worker", *map(str, worker_options)])
+        path = shlex.quote(str(cluster.data_directory / "machine-")) + "$$"
+        copy_files = f"mkdir -p {path}; cp -p {shlex.join(map(str, files))} {path}"
+        worker_command += f" --cluster {path}/{cluster.cluster_file.name}"
         record_exit = f"code=$?; echo $code >> {shlex.quote(str(self._exit_path))}; exit $code"
-        self.start_command = f"{self._marker}; {worker_command}; {record_exit}"
+        self.start_command = f"{self._marker}; {copy_files}; {worker_command}; {record_exit}"
 
     def __enter__(self):
         return self
