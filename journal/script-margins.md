@@ -61,7 +61,7 @@ We recorded each wait's duration and limit, with three test processes per core. 
 |---|---|---|
 | `large_deletion_leaks_blobs` | Its 10 s, as above. The deletion also took 314 s, and once more than its 360 s. | It waits by progress. A later blob on each replica precedes its sleep for the third copies. |
 | `large_run_cannot_be_retried_or_reused` | `submit` with `reuse=` took 44 s, and once more than its default of 60 s. | The shared timeout |
-| `slow_worker_link_never_starts_join` | 3,032 of 5,001 tasks after 80 s | The shared timeout |
+| `slow_worker_link_never_starts_join` | 3,032 of 5,001 tasks after 80 s, and later all in 162 s | It waits by progress, as does `resent_graphs_disconnect_worker_forever`, which took 139 s. |
 | `saved_runs_fill_disk_with_log` | Its 120 s sufficed for 8 of 28 runs. It also took a run that lasted 15 s for full disks, and stopped the replicas while they committed: [N935](bugs/N935-lagging-replica-without-room.md). | It waits by progress, and for a stall reason about the disk. |
 | `supervisor_ignores_sigterm` | It waited for "ready". A node's command reports once, after at most 5 s, and then says "waiting for the store". My first guess, its limit of 30 s, was wrong. Three other scripts did the same. | `Cluster.wait_for_start`, or a probe |
 
@@ -89,6 +89,10 @@ won by chance after 32 handovers. It now also fails at the fifth observed handov
 
 Four cases about buckets pass on 0.4.0 before and after the change, since that release lacks their bugs. `corrupt_history_spreads_by_snapshot` passed there once and failed once, and
 `supervisor_ignores_sigterm` stopped in its setup. The other 25 fail. The remaining changed scripts were not run with their bugs.
+
+## Result
+
+Each changed script then passed once, with 10 or 12 at a time on four cores. The longest remaining wait with the shared timeout took 79 s.
 
 ## Remaining limits
 

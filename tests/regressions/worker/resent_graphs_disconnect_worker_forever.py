@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from _nodes import get_leader, list_replicas
-from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, wait_until
+from _support import HANG_TIMEOUT_S, IS_CONTROL, MIB, exit_with_verdict, poll_until, wait_until
 
 import caravel
 
@@ -59,15 +59,20 @@ def main():
             cluster.restart_node(node.name)
 
         def count_committed_tasks():
-            return sum(info.committed_count for info in client.list_runs(limit=None))
+            return sum(
+                info.committed_count for info in client.list_runs(None, timeout=HANG_TIMEOUT_S)
+            )
 
-        try:
-            wait_until(lambda: time.sleep(1) or count_committed_tasks() > RUN_COUNT, HANG_TIMEOUT_S)
+        if poll_until(
+            lambda: count_committed_tasks() > RUN_COUNT,
+            interval_s=1,
+            get_progress=count_committed_tasks,
+        ):
             got = "the runs resume"
-        except TimeoutError:
+        else:
             log_text = Path(cluster.directory, "logs", "worker-0.log").read_text()
             got = (
-                f"{count_committed_tasks()} tasks committed {HANG_TIMEOUT_S} s after the outage; "
+                f"{count_committed_tasks()} tasks committed {HANG_TIMEOUT_S} s after the last commit; "
                 f"the worker closed {log_text.count('max_write_buffer_size')} connections"
             )
     exit_with_verdict("the runs resume", got)

@@ -12,7 +12,7 @@ import os
 import sys
 
 from _remote_machine import start_machines
-from _support import HANG_TIMEOUT_S, IS_CONTROL, describe_call, report_outcome
+from _support import HANG_TIMEOUT_S, IS_CONTROL, describe_call, report_outcome, wait_for_run
 
 import caravel
 
@@ -26,6 +26,7 @@ def main():
         machines.limit_link_rate(os.environ.get("LINK_RATE", "10mbit"))
         tiles = caravel.task(os.urandom, checkpoint=True).map([INPUT_SIZE] * INPUT_COUNT)
         run = client.submit(caravel.task(len).bind(tiles))
+        wait_for_run(run)
         outcome = describe_call(lambda: run.result(HANG_TIMEOUT_S))
         print(f"the join has loss_count={run.list_tasks()[-1].loss_count}")
     return report_outcome(f"result={INPUT_COUNT}", outcome)
