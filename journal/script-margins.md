@@ -92,7 +92,7 @@ Four cases about buckets pass on 0.4.0 before and after the change, since that r
 
 ## Result
 
-Each changed script then passed once, with 10 or 12 at a time on four cores. The longest remaining wait with the shared timeout took 79 s.
+Each changed script then passed once, most with 10 or 12 at a time on four cores. The longest remaining wait with the shared timeout took 79 s.
 
 ## Remaining limits
 
