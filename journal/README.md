@@ -163,6 +163,8 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 
 - [true-benchmark](true-benchmark.md): The corrected bound, the mix `rasters`, and the table of where the time goes. Earlier entries' slowdowns are upper bounds.
 - [whole-peak-0.4](whole-peak-0.4.md): The whole peak load at once, in 0.4.0.
+- [release-timings-0.6](release-timings-0.6.md): 0.6.0 against 0.5.0, the first version, and peers that save their outputs.
+- [earlier-figures](earlier-figures.md): Figures that were not measured on the source of 0.6.0.
 - [final-timings-0.4](final-timings-0.4.md): The final source of 0.4.0 against earlier releases and the peers.
 - [release-timings-0.4](release-timings-0.4.md): 0.4.0 against earlier releases and the peers. *Partly superseded* by final-timings-0.4.
 - [command-latency](command-latency.md): Imports, commands and the start of a local cluster.

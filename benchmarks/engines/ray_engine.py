@@ -138,6 +138,9 @@ class Client(EngineClient):
                 fcntl.flock(lock_file, fcntl.LOCK_EX)
                 self._start_workers(options.workers * options.slots)
 
+    def close(self) -> None:
+        self._ray.shutdown()
+
     def _start_actors(self, options: argparse.Namespace) -> list[Any]:
         actor_class = self._ray.remote(
             num_cpus=1, max_concurrency=options.slots, enable_task_events=False

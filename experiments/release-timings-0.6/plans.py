@@ -1,5 +1,6 @@
 """The plans of `run_step.py`. A step is a list of versions with their commands."""
 
+import os
 import sys
 from pathlib import Path
 
@@ -125,3 +126,21 @@ def plan_other_figures():
         [("main", saving)],
         [("main", suspensions)],
     ]
+
+
+def plan_last():
+    """The scripts of the hard cases, in the directory $CASES, and the loopback mix again."""
+    scripts = sorted(path.name for path in Path(os.environ["CASES"]).glob("*.py"))
+    scripts += ["all_to_all_shuffle.py rechunk", "hot_input_across_runs.py output"]
+    scripts += ["shared_lookup_table.py global", "stored_intermediates.py 30 masked"]
+    template = (
+        "timeout 100 benchmarks/isolated python $CASES/{0} > $STATE/output 2>&1; "
+        "echo {0} exit=$?; tail -2 $STATE/output | cut -c-150"
+    )
+    commands = [("main", template.format(script)) for script in scripts]
+    steps = [[("main", "python -m benchmarks.touch_memory 60"), *commands[:5]]]
+    steps += [commands[5:11], commands[11:]]
+    for index, seed in enumerate(LOOPBACK_SEEDS):
+        versions = rotate(["0.5.0", "main", "fcb3125"], index)
+        steps.append([(version, LOOPBACK.format(seed=seed)) for version in versions])
+    return steps
