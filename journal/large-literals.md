@@ -42,6 +42,9 @@ Seconds, and the ratio to the limit. The runs of a column alternated. In the fir
 An earlier series on shared cores showed no gain: 4.72, 3.69 and 4.31 s before, 4.44, 3.42 and 4.66 s for the second row, and 3.72, 3.75 and 4.94 s for the third.
 The second row may be slower than the first, perhaps because a faster repair takes more CPU time from the workers. So the run is about 18% shorter, and on three busy cores still at its aim, not clearly below it.
 
+**The delay was taken back before the release,** and is now `later-third-copy.patch`. Admission reserves no space for pending copies, and the same delay for outputs had
+[left a full shard unverified](results-across-shards.md). Large literals would do that too. It gave most of the 18%, so the case remains at its limit.
+
 ## Options that lost
 
 These had one replica and one worker, so that a core was free for each thread. The patches are in `experiments/large-literals/`.

@@ -5,12 +5,11 @@ import functools
 import itertools
 import logging
 import random
-import time
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Coroutine
 
 from caravel.protocol.errors import BlobMissingError, BlobTransferError, CaravelError
-from caravel.protocol.identifiers import BlobId, is_content_blob
+from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, MAX_BLOB_BATCH_COUNT, MAX_BLOB_QUEUE_LENGTH
 from caravel.store.blobs.disk_storage import DiskStorage
 from caravel.store.blobs.failure_log import FailureLog
@@ -25,10 +24,6 @@ logger = logging.getLogger(__name__)
 
 REPAIR_DELAY_S = 0.5
 """The slowest replica's copy is usually still being written when the reference is applied."""
-
-LITERAL_COPY_DELAY_S = 3.0
-"""A majority has a new run's literals. Its workers read those first, and a short run that is then
-deleted needs no further copy. See journal/large-literals.md."""
 
 LOSS_REPORT_DELAY_S = 60.0
 """A replica that replays the log references blobs that its peers deleted at a later entry."""
@@ -66,7 +61,6 @@ class BlobRepairer:
         self._queue = DelayQueue(REPAIR_DELAY_S, self.request_scan)
         # The IDs that are queued or in repair, with ascending sequence numbers.
         self._pending_ids: OrderedDict[BlobId, int] = OrderedDict()
-        self._copy_times: dict[BlobId, float] = {}  # The earliest, for newly referenced literals.
         self._sequence_numbers = itertools.count()
         self._is_scan_requested = asyncio.Event()
         self._is_scanned = False
@@ -78,17 +72,9 @@ class BlobRepairer:
         for blob_id in itertools.islice(blob_ids, self._queue.add_ids(blob_ids)):
             self._pending_ids.setdefault(blob_id, sequence_number)
 
-    def add_referenced(self, blob_ids: Collection[BlobId]) -> None:
-        """Like `add_unchecked`, for blobs that a majority has just saved."""
-        literal_ids = [x for x in blob_ids if is_content_blob(x) and x not in self._pending_ids]
-        self.add_unchecked(blob_ids)
-        copy_time = time.monotonic() + LITERAL_COPY_DELAY_S
-        self._copy_times.update((x, copy_time) for x in literal_ids if x in self._queue)
-
     def add_suspected(self, blob_id: BlobId) -> None:
         """Verify the copy of `blob_id`, and replace it if it is corrupt."""
         self.suspected_ids.add(blob_id)
-        self._copy_times.pop(blob_id, None)
         self.add_unchecked([blob_id])
 
     def request_scan(self) -> None:
@@ -112,7 +98,6 @@ class BlobRepairer:
         while not self._is_scanned:
             await self._has_progress.wait()
         end_number = next(self._sequence_numbers)
-        self._copy_times.clear()
         self._queue.expedite_ids()
         while next(iter(self._pending_ids.values()), end_number) < end_number:
             await self._has_progress.wait()
@@ -144,18 +129,12 @@ class BlobRepairer:
             complete_ids = set(blob_ids) - missing_ids
             self.lost_ids -= complete_ids
             self._remove_pending(complete_ids)
-            now = time.monotonic()
-            early_ids = {x for x in missing_ids if self._copy_times.get(x, now) > now}
-            self.add_unchecked(early_ids)
-            self._remove_pending(early_ids)  # Only those that overflowed the queue.
-            due_ids = list(missing_ids - early_ids)
-            await run_pipelined(self._repair_blob, due_ids, _CONCURRENT_REPAIR_COUNT)
+            await run_pipelined(self._repair_blob, list(missing_ids), _CONCURRENT_REPAIR_COUNT)
 
     def _remove_pending(self, blob_ids: Collection[BlobId]) -> None:
         for blob_id in blob_ids:
             if blob_id not in self._queue:  # Otherwise it may have changed during its check.
                 self._pending_ids.pop(blob_id, None)
-                self._copy_times.pop(blob_id, None)
         if not self._pending_ids:
             self._last_error = None
         self._notify_progress()

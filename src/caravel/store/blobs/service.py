@@ -162,7 +162,7 @@ class BlobService:
         if self._bucket_storage is not None:
             self._bucket_storage.record_new_references()
         if self._repairer is not None:
-            self._repairer.add_referenced(blob_ids)
+            self._repairer.add_unchecked(blob_ids)
 
     def handle_released(self, blob_ids: Collection[BlobId]) -> None:
         self._collector.add_released(blob_ids)
