@@ -336,6 +336,9 @@ The other failures below are from the samples above and from runs on other versi
 | Three waits for large transfers or 60 runs took 26 to 52% of their limits. | | Longer limits |
 | The latency count of a pipeline's runs, by reading | A run that ends during an election has no sample. | Two further runs must add two samples, in one of three attempts. |
 
+A second run, with these changes and 36 processes on 18 cores, was stopped after 4,119 of about 7,300 tests, the longest among them. Only four scripts failed, whose other interpreter had been removed.
+Its slowdowns were 1.5, 2.5 and 5.4, but it had less foreign load than the first. The two tests of 307 and 131 s took 18 and 6 s. No number of runs that we could afford shows a failure rate of 1 in 20.
+
 Rejected: one large timeout for all waits. Many waits of 60 s prove that something ends before a task's sleep or the product's own timeout does, and nearly all took under a sixth of their limits.
 
 Unchanged, with a margin below 4:
