@@ -76,6 +76,8 @@ The second is 1.15 times its leader's 30 s for the commits. So a saturated leade
 
 **The prediction for separate machines** is 250 to 400 s, a slowdown of 4 to 6: 50 to 90 s in the client, 20 to 35 s to validate and index, and 170 to 280 s of commits and edges.
 
+**[On separate machines](targets-on-machines.md#the-continent)** it then took 271 s, a slowdown of 4.35: 88 s until it was saved, and 182 s to run.
+
 ## What stands in the way
 
 - One leader commits each task of a run (bugs/N965).

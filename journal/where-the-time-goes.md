@@ -3,6 +3,8 @@
 **The main job's slowdown is 1.95 at p50 and 4.59 at p99, against 2.50 and 7.11 for 0.5.0 on the same machines.** The targets, 1.4 and 2.5, are missed, and so is the first
 milestone of 1.7 and 3.5. Those figures pool 1,551 runs of three seeds. With analysts' types it is 2.23 / 5.46, and 0.5.0 left 158 of 534 runs unfinished.
 
+[The release's measurements](targets-on-machines.md) replace these.
+
 ## Method
 
 250 worker VMs, 24 store VMs and 6 client VMs of 4 cores, with encryption and a worker killed every 10 s. "Now" is commit 51e4cddd, and 0.5.0 is a8faf9dc.
