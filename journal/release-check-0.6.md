@@ -37,6 +37,9 @@ outputs differ only in times, paths, the order of logs, and the time report's ne
 
 Ten idempotency keys of 0.5.0 were repeated, with Dask graphs, `node[key]` and large arguments. Nine return their runs. That of a rechunk is refused, as the changelog says.
 
+`make test-dask` did not finish within 1,000 s on two cores. About 1,100 of its tests had ended, and none had failed. xarray's tests of `map_blocks` are slow there, with 0.5.0 too.
+In a copy of one, the first run took 18 s, nearly all for executors and their imports, and the second 0.4 s. So the counts in dask-reference.md were not confirmed.
+
 ## Stores
 
 `upgrade.py` writes two shards with the real release: results of 15 kinds and up to 40 MB, 60 keyed runs, a deleted and a failed run, and a blocked run whose 15 intermediate outputs
