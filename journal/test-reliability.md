@@ -350,3 +350,5 @@ Unchanged, with a margin below 4:
 | Campaigns repeat until each shard has a pin. | 37 to 41 | 120 | That is one campaign, and a last one starts after the limit. |
 
 The peak memory of the reduction was 21 to 32 outputs of its 48, in 28 runs beside a loaded suite.
+
+A whole `.ci/run` then passed in 1,071 s, against 921 s before these changes. Its longest test took 121 s. We did not separate the cost of the throttle from that of new tests and other load.
