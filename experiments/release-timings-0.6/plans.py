@@ -144,3 +144,9 @@ def plan_last():
         versions = rotate(["0.5.0", "main", "fcb3125"], index)
         steps.append([(version, LOOPBACK.format(seed=seed)) for version in versions])
     return steps
+
+
+def plan_remaining_cases():
+    """The cases whose output `plan_last` lost, to a bug of `run_step.py`."""
+    _, second_step, third_step, *_ = plan_last()
+    return [[command] for command in second_step[3:] + third_step[4:]]

@@ -65,7 +65,7 @@ def run_command(version: str, command: str) -> None:
     cpu = psutil.cpu_times()
     steal = (cpu.steal - start_cpu.steal) / (sum(cpu) - sum(start_cpu))
     print(f"[{version} rc={result.returncode} {time.monotonic() - start_time:.0f}s {steal=:.0%}]")
-    print(summarize_mix(result.stdout) if "table: " in result.stdout else result.stdout.strip())
+    print(summarize_mix(result.stdout) if "table: {" in result.stdout else result.stdout.strip())
     if result.returncode:
         print(result.stderr[-500:])
 
