@@ -13,6 +13,8 @@ No result was wrong. The source still changed during the measurements:
 | A | ecb16bbf | `plan_first` |
 | B | e7ba7899 | `plan_real_payloads` |
 | C | 222a5d20 | `plan_other_figures` |
+| D | 55270882 | `plan_last` |
+| E | c30c9f3d | `plan_remaining_cases` |
 
 Four figures with slashes are p50 / p90 / p99 / maximum. A percentage in parentheses is steal time. **A VM's speed also varied without steal time:** the plain loop over 200 arrays took 0.37 to 0.63 s on A.
 
@@ -78,6 +80,37 @@ Scale 0.01, 1,500 tasks/s for 30 s, 900 users, no faults. The goal is a p50 of 1
 | 0.6.0 | 1.59 / 2.63 / 5.93; 10.1 (14%) | 1.67 / 2.86 / 3.83; 10.2 (12%) | 1.65 / 2.66 / 3.61; 10.5 (12%) |
 | 0.5.0 | 1.59 / 3.01 / 5.10; 9.6 (15%) | 1.45 / 2.76 / 3.32; 8.8 (5%) | 1.34 / 2.35 / 3.04; 7.9 (0%) |
 | fcb3125 | 1.20 / 2.25 / 2.82; 3.5 (2%) | 1.37 / 2.91 / 3.57; 3.2 (0%) | 1.31 / 2.37 / 3.67; 3.8 (6%) |
+
+On A, the steal time hid the difference between the versions. So the same seeds ran again, with at most 1%:
+
+| On D | Seed 9605 | 9606 | 9611 |
+|---|---|---|---|
+| 0.6.0 | 1.27 / 2.06 / 2.65; 8.7 | 1.48 / 2.56 / 3.15; 9.5 | 1.29 / 2.14 / 3.01; 8.9 |
+| 0.5.0 | 1.27 / 2.03 / 2.52; 7.4 | 1.40 / 2.45 / 3.21; 7.9 | 1.31 / 2.44 / 3.03; 7.6 |
+| fcb3125 | 1.13 / 2.13 / 3.20; 3.2 | 1.29 / 2.90 / 3.66; 3.1 | 1.18 / 2.41 / 3.93; 3.5 |
+
+Slowdown is level with 0.5.0's, and CPU time is 17 to 20% higher. Both goals are missed. They came from other arrivals, with an ideal p99 of 1.38, on which fcb3125 had a p50 of 1.06. Here it misses that too.
+
+## The hard cases
+
+Each script of the cases that 0.5.0 missed by 3.5 to 45 times ran once, without steal time. Most limits are a control run on the same cluster. The goal is twice the limit.
+A bug of `run_step.py` lost the output of both lookup tables on D, and skipped three other cases. Those five ran on E.
+
+| Case | Measured / limit, s | Ratio |
+|---|---|---|
+| A shuffle of 200 x 200 pieces; as a rechunk | 0.79 / 0.89; 0.88 / 0.84 | 0.9; 1.0 |
+| 40 runs read one literal of 60 MB; one output | 2.96 / 2.76; 2.30 / 2.32 | 1.1; 1.0 |
+| A hung attempt, with `speculative=True` | 1.96 / 2.75 | 0.7 |
+| The mean of an array of 381 MiB in the client's memory | 1.47 / 0.79 | 1.8 |
+| **The slowest small run beside one of 250,000 tasks** | 0.59 / 0.25; the next slowest took 0.38 | **2.4** |
+| A small run beside long tasks | 0.62 / 0.54 | 1.2 |
+| Rolling windows | CPU time, over that of Dask's threads | 1.9 |
+| A lookup table as an output; as a global | 3.63 / 2.83; 3.06 / 2.88 | 1.3; 1.1 |
+| One slow worker | 1.74 / 1.29 | 1.4 |
+| A stencil that loses a third of its workers; the last of three trials, which recomputed nothing | 1.83 / 3.36 | 0.5 |
+| Tiles with an `Affine`; masked tiles | 0.94 / 0.92; 1.02 / 0.95 | 1.0; 1.1 |
+| A dataframe shuffle | 15,042 tasks, of at most 25,000 | Passes |
+| A bucket's endpoint without a scheme | A `ConfigurationError` | Passes |
 
 ## Small tasks and real code
 

@@ -119,6 +119,6 @@ On ten other VMs, with the 90th percentile as the reference and 8% steal time on
 
 ## Not built
 
-- Dask and Ray do not save their results, so a comparison with them still favors them. `rasters` and a slow CPU have run on Dask, in a functional
+- Dask and Ray did not save their results, until [the timings of 0.6.0](release-timings-0.6.md#how-the-peers-save). `rasters` and a slow CPU have run on Dask, in a functional
   check only, and not on Ray. That check found that Dask cannot transfer a masked array of `uint16` with the default fill value, so the tiles set one.
 - The limit is an estimate. It ignores broadcasts and reduction trees, so it is loose for those.
