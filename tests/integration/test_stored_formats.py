@@ -46,8 +46,9 @@ def test_an_archive_exists():
 
 
 def test_store_of_a_release_serves_its_results_and_finishes_its_run(client, request, monkeypatch):
-    # Keys also compare the client's state since 0.6.0, which other tests of this process change.
-    monkeypatch.setattr(keyed_code._RunComparison, "iterate_differences", lambda *_: iter(()))
+    if parse_release(request.node.name) >= (0, 6):
+        # Such a key also compares the client's state, which other tests of this process change.
+        monkeypatch.setattr(keyed_code._RunComparison, "iterate_differences", lambda *_: iter(()))
     # A key without a graph fingerprint matches any graph.
     has_fingerprints = parse_release(request.node.name) >= (0, 3)
     outputs = fixture.build_outputs() if has_fingerprints else fixture.bind_call(int)
