@@ -181,6 +181,7 @@ regressions that a fix caused. A section "Given up" has the attempt or the proof
 
 ## Checks
 
+- [history-check-0.6](history-check-0.6.md): The promises of 0.6.0, their checks under faults, and the seeded bugs that those first missed.
 - [sharing-check](sharing-check.md): Pins, remainders and planned recovery under faults, and a review of changed tests.
 - [combined-features-check](combined-features-check.md): Second attempts, suspension, quotas, schedules, keys and segments together under faults.
 - [feature-check](feature-check.md): Stripes, items, allowed failures, pools, packages and buckets under faults.

@@ -352,3 +352,34 @@ Unchanged, with a margin below 4:
 The peak memory of the reduction was 21 to 32 outputs of its 48, in 28 runs beside a loaded suite.
 
 A whole `.ci/run` then passed in 1,071 s, against 921 s before these changes. Its longest test took 121 s. We did not separate the cost of the throttle from that of new tests and other load.
+
+## Review of the changes since 032b15dc
+
+A model that wrote none of them read each change to a fault test or a regression script. **One script no longer caught its bug, and does again.**
+
+A longer timeout hides a bug that ends by itself. So 28 scripts for which that seemed possible ran on the source before their fix, or on 0.4.0. 21 still failed. The other seven passed:
+
+| Scripts | Cause |
+|---|---|
+| `two_full_disks_of_five_stall_runs.py` | **Loosened, and restored.** The earlier script failed there. In 240 s, a third replica won an election by chance, after 33 terms. It now also counts the handovers, and fails there in 45 s. |
+| `forced_replica_frees_no_space.py`, `killed_partial_zarr_write_leaves_directory.py`, `hung_leader_disk_refuses_runs.py` | The earlier scripts passed there too, so that source shows nothing. |
+| `snapshot_transfer_repeats_under_load.py`, `slow_worker_link_never_starts_join.py`, `unfinished_priority_stream_starves_run.py` | They ended within their earlier limits, so the same holds. The first one's bug depends on the machine's speed, and a longer limit makes it easier to miss. |
+
+| Change | Verdict |
+|---|---|
+| Limits of 5 to 180 s became `HANG_TIMEOUT_S`, or restart while a workload advances, in about 170 scripts | As strict for a hang, a loss or a wrong value. **Looser for time:** these scripts no longer bound a documented delay, such as the seconds in which a deletion frees space, or a hung leader's handover. |
+| Four scripts count the tasks that run alone | They catch their bugs, by their author's runs with the fixes reverted. They would miss a bug that releases tasks in pairs, which the earlier 45 or 60 s would probably have caught. |
+| `large_deletion_leaks_blobs.py` accepts a run of over 10 s, unless it spans a third of the deletion | As strict for leaks. It fails on 0.4.0 with a share of 0.56. Looser for a stall during which the tables do not shrink. |
+| `result_timeout_omits_download.py`, `hung_disk_stalls_reads.py`, `repeated_literal_upload_waits_for_dead_replica.py`, `truncated_blob_table_stays_healthy.py`, `lost_outputs_make_shard_unavailable.py` | Each limit is longer, but below the timer or the duration of its bug. Their author's runs of all but the third fail on 0.4.0. |
+| `refused_submit_runs_after_network_outage.py` | As strict: its observation still ends 64 s after the outage's start, and it fails on 0.4.0. |
+| `drain_reports_restarted_worker_as_drained.py` | Stricter: the command must not return while the task runs. |
+| `iter_logs_repeats_line_at_cancellation.py` | Stricter for the repeated line, which it now looks for in a full count of attempts. Half of all attempts may lack the line, instead of 5%. |
+| `saved_runs_fill_disk_with_log.py`, `wait_for_start` and other setups that wait for an event | As strict. `shard_init_drops_grown_replicas.py` now also waits for a follower. |
+| `test_slow_workers.py` repeats its batch until the hung import has started | As strict: each batch must end, with one execution per task. |
+| `test_campaigns.py` has 500 s for its 60 runs; long tests have timeouts by their recorded durations | As strict: each run keeps its 120 s, and neither limit was a promise. |
+| `test_pipelines.py` has three tries for its count of latencies; `test_cpu_priority.py`, `test_payloads.py`, `test_trickling_replica.py` | As strict. The first now requires two new samples from two runs. |
+| `resent_graphs_disconnect_worker_forever.py` and `slow_worker_link_never_starts_join.py` wait while their runs advance | As strict for their bugs, which stop all commits. From reading only. |
+| `test_stored_formats.py` has a store of 0.6.0 | As strict for the earlier releases. For that store, a patch omits the comparison of a key's code and state. |
+
+The reviewer's own [changes of the harness](history-check-0.6.md#seeded-bugs) were read by the author of the scripts' changes, who accepted them. No assertion was removed.
+The autoscaled workers no longer share the replicas' directory, so nothing tests [N950](bugs/N950-replaced-replica-directory-fails-runs.md).
