@@ -43,7 +43,7 @@ An earlier series on shared cores showed no gain: 4.72, 3.69 and 4.31 s before, 
 The second row may be slower than the first, perhaps because a faster repair takes more CPU time from the workers. So the run is about 18% shorter, and on three busy cores still at its aim, not clearly below it.
 
 **The delay was taken back before the release,** and is now `later-third-copy.patch`. Admission reserves no space for pending copies, and the same delay for outputs had
-[left a full shard unverified](results-across-shards.md). Large literals would do that too. It gave most of the 18%, so the case remains at its limit.
+[left a full shard unverified](results-across-shards.md). Large literals would do that too. It gave most of the 18% on three busy cores. Without it, the case has [1.2 to 1.4 on an idle machine](release-timings-0.6.md#the-hard-cases).
 
 ## Options that lost
 

@@ -112,6 +112,18 @@ A bug of `run_step.py` lost the output of both lookup tables on D, and skipped t
 | A dataframe shuffle | 15,042 tasks, of at most 25,000 | Passes |
 | A bucket's endpoint without a scheme | A `ConfigurationError` | Passes |
 
+Those runs had the later third copy of literals, which was [taken back](large-literals.md). These ran afterwards on the released source, on another idle 32-core VM:
+
+| Case | Ratio of each run |
+|---|---|
+| The array of 381 MiB, whose limit was 1.3 to 1.4 s on this disk | 1.4, 1.2, 1.3, 1.4, 1.4 |
+| **The slowest small run beside one of 250,000 tasks** | **3.7, 2.8, 2.7** |
+| Rolling windows, with a goal of 3 | 2.2 |
+| A shuffle of 500 x 500 pieces; as a rechunk | 1.5; 1.8 |
+| 40 runs read one literal; a lookup table | 1.2; 1.5 |
+
+So the small run beside a large one still misses. It took 0.68 to 0.92 s, against 0.34 to 0.51 s in [earlier trials](earlier-figures.md) on this kind of VM. The difference was not traced.
+
 ## Small tasks and real code
 
 The order on A was 0.6.0, 0.5.0, 0.5.0, 0.6.0, 0.6.0, 0.5.0. Steal time was at most 3%, except for no-ops in 0.6.0's second run (6%) and 0.5.0's third (9%), and the third runs of the collections (7% and 5%).
